@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -43,14 +46,20 @@ func TestBetterIBGPRouteDoesNotWithdrawASignedRouteAtOnce(t *testing.T) {
 	third.waitForRoutes(0, nil)
 }
 
-func TestReflectorSendsItsClientsRouteInPlaceOfWithdrawal(t *testing.T) {
-	h := newHarness(t, time.Minute)
-	h.configureTwoPeers(routerASN, RoleInternal)
+// configureReflectorClient adds a route reflector client and returns its router ID.
+func (h *harness) configureReflectorClient() netip.Addr {
 	clientID := netip.MustParseAddr("10.9.9.9")
 	h.config.Peers = append(h.config.Peers, PeerConfig{SessionConfig: SessionConfig{
 		Name: "client", Address: "127.0.0.1:1", ASN: routerASN, RouterID: clientID, Role: RoleInternal, Passive: true,
 	}})
 	h.config.Peers[len(h.config.Peers)-1].RouteReflectorClient = true
+	return clientID
+}
+
+func TestReflectorSendsItsClientsRouteInPlaceOfWithdrawal(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.configureTwoPeers(routerASN, RoleInternal)
+	clientID := h.configureReflectorClient()
 	h.startFabric()
 	reflector, third := h.connectTwoPeers(routerASN)
 	client := h.connectWithRouterID(routerASN, clientID, true)
@@ -62,4 +71,30 @@ func TestReflectorSendsItsClientsRouteInPlaceOfWithdrawal(t *testing.T) {
 	client.announceStripped(0, 2, h.originKey)
 	third.waitForRoutes(2, nil)
 	third.waitForRoutes(0, nil)
+}
+
+// A cut-off iBGP peer needs a refresh timeout and a round trip to get the selected route unsigned.
+func TestIBGPWithdrawalWaitsForTheFallbackOfACutOffPeer(t *testing.T) {
+	t.Parallel()
+	const cycle = model.Cycle(10 * time.Second)
+	for name, isClient := range map[string]bool{"eBGP route": false, "client route": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, time.Duration(cycle))
+			h.configureTwoPeers(routerASN, RoleInternal)
+			h.config.Peers[0].Role = RoleProvider
+			clientID := h.configureReflectorClient()
+			source, _, _ := h.startFabric()
+			border, third := h.connectTwoPeers(routerASN)
+			if isClient {
+				source = h.connectWithRouterID(routerASN, clientID, true)
+			}
+			source.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+			third.waitForRoutes(1, h.upstreamKey)
+
+			replacedAt := time.Now()
+			border.announceRoutes(0, 1, h.originKey)
+			waitForValue(t, "withdrawal count", 1, func() int { return readField(third, &third.withdrawalCount) })
+			assert.Greater(t, time.Since(replacedAt), cycle.RefreshTimeout()+time.Second)
+		})
+	}
 }

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
@@ -129,4 +131,32 @@ func TestRouteThatChangesDuringARecheckKeepsItsPredecessorForATimeout(t *testing
 	h.waitForReceived(api.ReceivedCounts{Unsigned: 1, Invalid: 1})
 	legacy.waitForRoutes(1, nil)
 	assert.Equal(t, 1, readField(legacy, &legacy.withdrawalCount))
+}
+
+func TestReloadAndPeerDrainKeepTheTimeoutOfARetiredKey(t *testing.T) {
+	t.Parallel()
+	const cycle = model.Cycle(4 * time.Second)
+	for name, applyChange := range map[string]func(*harness) error{
+		"reload": func(h *harness) error {
+			h.config.Peers[0].ImportPolicies = []string{"in"}
+			return h.reloadConfig()
+		},
+		"peer drain": func(h *harness) error {
+			return h.postRequest(h.operator, api.PathPeerCommand, api.PeerCommand{Peer: "upstream", Action: api.PeerActionDrain})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, time.Duration(cycle))
+			h.config.Policies = []policy.Config{{Name: "in", Rules: []policy.RuleConfig{{AddCommunities: []string{"1:1"}}}}}
+			upstream, _, legacy := h.startFabric()
+			upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+			legacy.waitForRoutes(1, nil)
+
+			revokedAt := time.Now()
+			h.retireOriginKey(revokedAt)
+			require.NoError(t, applyChange(h))
+			waitForValue(t, "withdrawal count", 1, func() int { return readField(legacy, &legacy.withdrawalCount) })
+			assert.Greater(t, time.Since(revokedAt), time.Duration(cycle)*14/10)
+		})
+	}
 }

@@ -57,6 +57,25 @@ func TestScheduledRevocationEndsNoFallback(t *testing.T) {
 	}
 }
 
+func TestRequestForRetiredKeyEndsWithItsRetention(t *testing.T) {
+	for _, method := range []Method{MethodRestart, MethodMessage} {
+		f := newFixture(method, map[model.KeyID]KeyUsage{unknownKey: {RouteCount: 1, UsableCount: 1}})
+		f.View.RetiredKeys = []rtr.RetiredKey{{KeyID: unknownKey}}
+		f.RetainedKeys = map[model.KeyID]bool{unknownKey: true}
+		f.advanceTime(0)
+		assert.Equal(t, []Request{{unknownKey, api.FallbackKeyRetired}}, f.advanceTime(cycleTime).Requests)
+		f.receiveUnsigned()
+
+		f.RetainedKeys = nil
+		decision := f.readView()
+		assert.Empty(t, decision.Requests)
+		assert.False(t, decision.DeclinesBGPsec)
+		f.Usages = map[model.KeyID]KeyUsage{unknownKey: {RouteCount: 1, InvalidCount: 1}}
+		f.readView()
+		assert.Empty(t, f.advanceTime(cycleTime).Requests, "signed routes under the key have returned")
+	}
+}
+
 func TestStalledDrainIsNotFreedByARequestThatReadmitsARevokedRoute(t *testing.T) {
 	for _, method := range []Method{MethodRestart, MethodMessage} {
 		f := newFixture(method, map[model.KeyID]KeyUsage{knownKey: {RouteCount: 1, UsableCount: 1}, stolenKey: invalidRoute})
