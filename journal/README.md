@@ -4,6 +4,7 @@ One entry per design decision: the problem, the options, the numbers and what fa
 their figures are from that time. The [manual](../README.md#manual) describes the present. Reviews were made by models.
 
 Each `bug-*.md` covers one bug: how it showed, its cause, its fix or the attempts, its test and the cost.
+The [known issues](../README.md#known-issues) list the open ones.
 
 ## Router
 
@@ -115,6 +116,7 @@ Each `bug-*.md` covers one bug: how it showed, its cause, its fix or the attempt
 | [figures-v0.1.0](figures-v0.1.0.md), with [its plot](scale-v0.1.0.svg) | Keep that release's published figures | The reference for v0.2.0's targets |
 | [figures-v0.2.0](figures-v0.2.0.md) | The same for v0.2.0, with a set of runs that its page omitted | The reference for the packed targets |
 | [figures-first-packed](figures-first-packed.md) | The figures of packed signatures before their tuning | The reference for that tuning |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | Keep the bug fixes, and measure the storm again | None: a packed storm takes about 8% longer |
 
 ## Model reviews
 
@@ -126,4 +128,6 @@ Each `bug-*.md` covers one bug: how it showed, its cause, its fix or the attempt
 | [p256-review](p256-review.md) | The P-256 arithmetic and its bounds | No wrong result; signing now zeroes its buffers |
 | [p256-hints-review](p256-hints-review.md) | Hinted verification and the vector backends | No defect |
 | [replaced-tests-review](replaced-tests-review.md) | Every test and audit allowance changed since v0.2.0 | Seven tightened; stricter tests found four faults |
-| [suspicions](suspicions.md) | Suspected bugs, and what was tried for each | Four more fixed; several not tried |
+| [replaced-checks](replaced-checks.md) | Checks and reproduction scripts that the bug fixes outdated | Five scripts had weaker replacements; three tests added |
+| [manual-contradictions](manual-contradictions.md) | The manual's 19 contradictions and their resolutions | Twelve ended with a weaker statement; one false and three incomplete ones corrected |
+| [suspicions](suspicions.md) | Suspected bugs, and what was tried for each | Most of those tried were real, and three are open; several not tried |

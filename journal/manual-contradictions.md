@@ -14,7 +14,7 @@ A model tester listed 19 places where two pages disagreed. The product keeps the
 | 8 | `end-origins` and a recovery | Fixed in the product for every surviving copy. With none, nothing can restore the entry. |
 | 9 | Paths above 42 hops | They are unsigned, which their sender could have chosen anyway. P1 says so. |
 | 10 | Revoked and retired keys | P2 needs the retired key's 1.5 cycles. The page on views names them. |
-| 11 | Result for an expired key | It is `unknown-key`; the command page was wrong. |
+| 11 | Result for an expired key | It is `withdrawn-key`, and a new route under it is `pending`. The first resolution said `unknown-key`; see below. |
 | 12 | Memory of withdrawn keys | Fixed in the product: the record survives a restart. |
 | 13 | Allowed keys | The degraded case is fixed. A stale view cannot list the keys of a later rollover; P4 covers that under cut-off routers. |
 | 14 | Size of the retired list | The ledger's limit is the effective one. |
@@ -25,3 +25,30 @@ A model tester listed 19 places where two pages disagreed. The product keeps the
 | 19 | Replicas in the examples | They list five. |
 
 The page on routers also claimed that no malformed attribute resets a session. RFC 7606 section 5.2 requires a reset for an UPDATE that only withdraws.
+
+## Model review, by a non-author
+
+Each resolution was compared with the pages and, where an identifier is named, with the code. Only no. 11 was run. One was false, and three were incomplete.
+**Twelve ended with a weaker statement:** 1, 3 to 6, 8 to 10, 14 and 16 to 18. So did the one on malformed attributes, and 2, 13 and 15 in part.
+
+| No. | True? | Weaker? | Evidence |
+|---|---|---|---|
+| 1 | Incomplete | Yes | The listener serves a read for two cycles, and the router adds two. P4 and the README did not name those four cycles, and now do. |
+| 2 | Incomplete | In part | `mayRestore` keeps a recorded revocation. But [bug 11](bug-disk-rollback-restores-revoked-key.md), [bug 283](bug-recovery-without-holders-restores-revoked-key.md) and the remainder of [bug 29](bug-standard-cache-failover-restores-revoked-key.md) restore keys. P1, P4 and the page on views now allow for them. |
+| 3 | Yes | Yes | `evaluateViewGate` ignores routers that cannot report in an emergency. Only the text changed. |
+| 4 | Yes | Yes | `computeEmergencyDrainDeadline` waits for the hold time. Only the text changed. |
+| 5 | Yes | Yes | The command's own ledger entry narrows the gap, and bug 55 is open. |
+| 6 | Yes | Yes | The weaker page prevailed, and [bug 60](bug-late-emergency-switch-shortens-drain.md) added up to 0.4 cycle after a slow publication. |
+| 7 | Yes | No | `DeriveKey` uses the TLS authority's secret, not the leaked key. |
+| 8 | Yes | Yes | [Bug 155](bug-recovery-undoes-end-origins-of-expiring-member.md) is fixed, but the promise now needs a surviving copy. [Bug 324](bug-cache-serves-ended-origins.md) is open. |
+| 9 | Yes | Yes | The parser drops the signatures above `bgpsec.MaxHops`. P1 gained an exception. |
+| 10 | Yes | Yes | `RetiredKeyTimeout` is 1.5 cycles, within P4. Dropping the routes at once would break P2. |
+| 11 | **No** | No | The command page had been right. In a router test, `explainSignature` gave `withdrawn-key` for an expired key; its stored route was `invalid` and a new one `pending`. Both pages are corrected. |
+| 12 | Yes | No | The record is stored in `withdrawn-keys.json`. |
+| 13 | Yes | In part | `listAllowedKeys` accepts a degraded view, but not a stale one. [Bug 39](bug-fallback-admits-revoked-route.md) is open. |
+| 14 | Incomplete | Yes | `MaxRetiredKeyCount` is 8,192. P2 did not say that a key beyond the list loses its routes at once, and now does. |
+| 15 | Yes | In part | `FitUpdateToPreviousRelease` fixes it. The changelog's sentence also gained a condition. |
+| 16 | Yes | Yes | Only the README changed. |
+| 17 | Yes | Yes | Only the text changed. The reason describes today's design, and does not show that no other is possible. |
+| 18 | Yes | Yes | The publisher renews a manifest after a seventh of its lifetime. A default lifetime of nine days would have kept the seven. |
+| 19 | Yes | No | The examples list five replicas. |

@@ -6,7 +6,7 @@ What model testers and reviewers suspected, and what was tried. "Router test" me
 |---|---|---|
 | A blocked transition log stalls routing | `strace` delays in a lab | [Bug 309](bug-hung-transition-log-stops-views.md), fixed |
 | Scheduled keys count as stolen after eight days | Unit test with a simulated clock | [Bug 310](bug-aged-scheduled-keys-displace-stolen-key.md), fixed |
-| K43: a change to the public keys of one SKI withdraws routes | Router test | [Bug 312](bug-second-public-key-withdraws-routes.md), fixed for an added key only |
+| K43: a change to the public keys of one SKI withdraws routes | Router test | [Bug 312](bug-second-public-key-withdraws-routes.md), fixed |
 | K27: a shared ROA passes a prefix removal | Unit test of the replicated state | [Bug 314](bug-delayed-publication-keeps-shared-roa.md), fixed |
 | A retired key that returns with another public key is not verified | Router test | Not shown: its routes became invalid, also when sent again |
 | `require_bgpsec` keeps a retired route | Router test | It does, as `unsigned`, for 1.5 cycles, and rejects new and unsigned routes. Kept: the route arrived signed, and P2 forbids dropping it. |
@@ -24,9 +24,16 @@ What model testers and reviewers suspected, and what was tried. "Router test" me
 | Early copies count as original disks | Earlier | [Bug 153](bug-initial-copy-counts-as-original-disk.md) |
 | A federation operator trusts a revoked member | Earlier | [Bug 154](bug-federation-operator-trusts-revoked-member.md) |
 | K28: an unsigned route in transit outlasts a revocation by a round trip | A router process, and a mock peer that sent such a route after the revocation and answered 0.5 s late | No bug. The router named the key 0.15 s after its cache withdrew it, and the route went 0.03 s after the answer, well within P4. |
-| A restored router signs after its key's end in `key report` | A restore during a drain, with the CA down | [Bug 357](bug-restored-router-signs-after-reported-end.md), fixed |
+| A restored router signs after its key's end in `key report` | A restore during a drain, with the CA down | [Bug 357](bug-restored-router-signs-after-reported-end.md), open while the CA is down |
 | Replicas validate differently during the trust anchor's key replacement | Unit test | Fixed as [bug 346](bug-issuer-cache-ignores-rollover-record.md). |
-| K16, K22, K39, K41: size, memory and delay at full scale; K19: another vendor's router | **Not tried** | |
+| A member's revocation hides a pending `--suspected-at` | A run | [Bug 344](bug-member-revocation-hides-pending-suspicion.md), open |
+| A peer's routes under its own revoked key stay in use | A run | [Bug 355](bug-peer-under-own-revoked-key-stays-in-use.md), open |
+| A v0.2.0 CA ignores `key revoke` of a retired key | A run | [Bug 342](bug-previous-ca-ignores-revocation-of-retired-key.md): the command now fails |
+| An outage leaves a scheduled revocation's cause `unknown` | Unit test; 18 outages of processes did not show it | [Bug 358](bug-outage-leaves-scheduled-cause-unknown.md) |
+| A standby's change of a member's ASNs is lost | A test | [Bug 371](bug-standby-list-change-is-lost.md), fixed |
+| Further leads that were real | See each entry | Bugs [179](bug-import-rule-removes-customer-community.md), [180](bug-exported-blackhole-lacks-next-hop.md), [206](bug-trust-update-starves-cache-on-slow-link.md), [212](bug-restored-key-is-retired-after-later-emergency.md), [293](bug-report-omits-policies-of-down-sessions.md), [294](bug-emergency-revokes-standby-of-renamed-router.md), [313](bug-changed-route-metrics-not-repaired.md) and [348](bug-link-local-ibgp-uses-foreign-next-hop.md), fixed |
+| Among further leads: a repeated rollover `id` starts a second one after a takeover with 65 or more routers; a re-sign near 4,096 bytes changes whether a route is signed; a peer's requests for full UPDATEs have no rate limit; a ROA leaves the view briefly after a recovery that lost a CA key rollover | **No attempt is recorded** | |
+| K16, K22, K39, K41: size, memory and delay at full scale; K19: another vendor's router; K45: BFD beside a paused router | **Not tried** | |
 | Documented limits: K9, K32 to K35, K40, K48 | **Not tried** | |
 
 ## Outages in an emergency (K58)
