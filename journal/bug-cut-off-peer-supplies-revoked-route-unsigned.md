@@ -20,7 +20,7 @@ missed, it withdraws a route under such a key where it would send it unsigned. A
 **What remains.** Across a legacy hop, no message reaches the cut-off router, and the UPDATEs at the reachable one are the same whether or not the key was on
 the path. See [the script](../knownissues/scripts/legacy-hop-hides-revoked-route). The same holds for a neighbour of an earlier release.
 
-**Attempt.** A prototype sent the attribute of [bug 259](bug-second-stale-router-hides-revoked-route.md) to legacy peers too, and rejected an arriving route that listed a revoked key.
+**Attempt.** A prototype sent the attribute of the second attempt at [bug 259](bug-second-stale-router-hides-revoked-route.md) to legacy peers too, and rejected an arriving route that listed a revoked key.
 The script passed. It was not kept: a cache outage without any revocation made the legacy router announce all 50 routes again. In production, every cut-off router would
 flood its signed table through other vendors' routers and out of the federation, with a type code that is reserved for development. That is not tested against those routers,
 and any of them may remove the attribute. A usable fix needs an assigned type code first.

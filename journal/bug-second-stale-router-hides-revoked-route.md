@@ -1,21 +1,23 @@
-# Bug 259: a second cut-off router hid a revoked route
+# Bug 259: a second cut-off router hides a revoked route (open)
 
 A model tester found it. Two adjacent routers lost their caches, and the first stopped signing. A reachable router behind the second used 50 revoked routes again.
 
 **Cause.** The [list of missing keys](bug-cut-off-peer-supplies-revoked-route-unsigned.md) crosses one session. The second router receives the routes unsigned,
 so only the first knows their keys.
 
-**Attempt.** A stale router added its peers' lists to the one that it sends. The script then passed.
+**Attempt.** A stale router added its peers' lists to the one that it sends. [The script](../knownissues/scripts/second-stale-router-hides-revoked-route) then passed.
 But a peer that named a valid key had it forwarded too, so any peer could remove routes from the second router and from all of its other peers.
 A stale router cannot check a revocation. The change was dropped.
 
-**Fix.** A stale router that removes a route's signatures lists their keys in an attribute. A further stale router withholds the route from a peer that names one of them.
-So a peer's list still affects only its own session, and a false attribute only its own route. The router that forwards such a route also lists its stale keys,
-as for [bug 247](bug-cut-off-peer-supplies-revoked-route-to-new-router.md), whose remainder applies here too.
+| Other option | Result |
+|---|---|
+| Withhold all of the first router's unsigned routes from the reachable one | Rejected: it loses valid routes, against P5. |
+| Send the keys of its path with each such route | Not built. It is the fix left to try, and needs a new attribute and an index of unsigned routes by key. |
 
-Listing the keys under a fresh view too was rejected: every re-sign would then change the route's attributes for all routers behind a fallback.
+**Second attempt.** In commit dbc4071, a stale router listed the keys of each route whose signatures it removed in an attribute, and further stale
+routers applied their peers' lists to that. The script passed. It was undone, because it broke P2 without any stolen key:
 
-**Tests.** `TestUnsignedRouteListsItsCurrentKeysOnlyUnderAStaleView`, `TestStaleRouterWithholdsAnUnsignedRouteThatListsAMissingKey` and `TestPathKeysReplaceOnlyTheirOwnAttribute`.
+- A model tester found bug 397: a scheduled rollover with a late re-sign lost 20 of 20 prefixes behind two stale routers.
+- Routes changed whenever a view became stale, so the audit of `TestSignerThatCannotLearnOfItsRevocationStaysReachableUnsigned` failed.
 
-**Cost.** A feature bit, and 24 bytes per hop of such a route. Those routes are advertised again when the view becomes stale or fresh and at each re-sign in between,
-and later routers pass that on. A stale router searches its unsigned routes whenever a peer's list changes.
+The same tester found bug 396, a remainder: each new session still supplied the revoked routes briefly. That is part of this bug again.

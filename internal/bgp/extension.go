@@ -23,8 +23,6 @@ const (
 	FeatureMissingKeys
 	// FeatureStaleKeys lets a router that does not sign list the keys of its stale view, so that the peer can name the missing ones.
 	FeatureStaleKeys
-	// FeaturePathKeys lets an unsigned route carry the attribute of ReplacePathKeys.
-	FeaturePathKeys
 )
 
 // Has reports whether f contains all of features.

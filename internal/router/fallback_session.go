@@ -17,7 +17,7 @@ import (
 const fallbackChangesPerTimeout = 8
 
 const fallbackFeatures = bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys | bgp.FeatureAllowedKeys | bgp.FeatureMissingKeys |
-	bgp.FeatureStaleKeys | bgp.FeaturePathKeys
+	bgp.FeatureStaleKeys
 
 var fallbackSubtypes = []bgp.ExtensionSubtype{
 	bgp.SubtypeUnsignedFallback, bgp.SubtypeSignedKeys, bgp.SubtypeAllowedKeys, bgp.SubtypeMissingKeys, bgp.SubtypeStaleKeys,

@@ -26,8 +26,7 @@ func (e *staleKeyExchange) advance(l *link) <-chan time.Time {
 	r := l.peer.router
 	snapshot := r.views.getAppliedSnapshot()
 	freshTime := snapshot.getFreshTime()
-	l.sender.SetViewStale(freshTime <= 0)
-	needed := l.listStaleKeys(snapshot)
+	needed := r.listStaleKeys(snapshot)
 	if !slices.Equal(e.sent, needed) {
 		if err := l.session.Write(fallback.AppendStaleKeys(nil, e.sent, needed)); err != nil {
 			l.session.Close(err)
@@ -57,9 +56,9 @@ func (e *staleKeyExchange) advance(l *link) <-chan time.Time {
 	return time.After(r.cycle.RefreshTimeout())
 }
 
-// listStaleKeys returns nothing while snapshot is fresh, or while the router signs and has forwarded no route with a list of keys.
-func (l *link) listStaleKeys(snapshot *validationSnapshot) []model.KeyID {
-	if snapshot.getFreshTime() > 0 || l.peer.router.signing.getState().Key != nil && !l.sender.HasForwardedPathKeys() {
+// listStaleKeys returns nothing while the router signs or snapshot is fresh.
+func (r *router) listStaleKeys(snapshot *validationSnapshot) []model.KeyID {
+	if snapshot.getFreshTime() > 0 || r.signing.getState().Key != nil {
 		return nil
 	}
 	return fallback.ListStaleKeys(snapshot.view)
@@ -70,7 +69,7 @@ func (l *link) listStaleKeys(snapshot *validationSnapshot) []model.KeyID {
 func (l *link) waitForMissingKeys() {
 	r := l.peer.router
 	if !l.session.Features.Has(bgp.FeatureStaleKeys|bgp.FeatureMissingKeys) || !l.sender.SendsBGPsec() ||
-		len(l.listStaleKeys(r.views.getAppliedSnapshot())) == 0 {
+		len(r.listStaleKeys(r.views.getAppliedSnapshot())) == 0 {
 		return
 	}
 	select {

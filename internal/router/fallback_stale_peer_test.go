@@ -1,8 +1,6 @@
 package router
 
 import (
-	"encoding/binary"
-	"strings"
 	"testing"
 	"time"
 
@@ -116,62 +114,4 @@ func TestFirstTableOfAStaleRouterThatDoesNotSignWaitsForMissingKeys(t *testing.T
 	startTime := time.Now()
 	h.connectPeer(signedASN, true).waitForRoutes(1, nil)
 	assert.Greater(t, time.Since(startTime), time.Second)
-}
-
-func (h *harness) offerPathKeys() {
-	h.peerFeatures = fallbackFeatures
-	h.editCapabilities = func(capabilities *bgp.Capabilities) { capabilities.ExtendedMessage = true }
-}
-
-func hasPathKey(route receivedRoute, key *testKey) bool {
-	return route.ski.IsZero() && strings.Contains(route.message, string(key.ski[:]))
-}
-
-func TestUnsignedRouteListsItsCurrentKeysOnlyUnderAStaleView(t *testing.T) {
-	h := newHarness(t, 2*time.Second)
-	h.offerPathKeys()
-	upstream, downstream, legacy := h.startFabric()
-	newKey := newTestKey(t, originASN)
-	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
-	h.publishKeys(h.originKey, newKey, h.upstreamKey)
-	waitForValue(t, "originKey listed", true, func() bool { return hasPathKey(downstream.getRoute(0), h.originKey) })
-
-	upstream.announceRoutes(0, 1, newKey, h.upstreamKey)
-	waitForValue(t, "newKey listed", true, func() bool { return hasPathKey(downstream.getRoute(0), newKey) })
-	assert.False(t, hasPathKey(downstream.getRoute(0), h.originKey))
-	legacy.waitForRoutes(1, nil)
-	assert.False(t, hasPathKey(legacy.getRoute(0), h.upstreamKey))
-	waitForValue(t, "newKey listed", false, func() bool {
-		h.publishKeys(h.originKey, newKey, h.upstreamKey)
-		return hasPathKey(downstream.getRoute(0), newKey)
-	})
-}
-
-func TestStaleRouterWithholdsAnUnsignedRouteThatListsAMissingKey(t *testing.T) {
-	h := newHarness(t, 2*time.Second)
-	h.startSigningRouter(nil)
-	legacy := h.connectPeer(legacyASN, false)
-	h.offerPathKeys()
-	upstream, downstream := h.connectPeer(upstreamASN, true), h.connectPeer(signedASN, true)
-	record := append(binary.BigEndian.AppendUint32(nil, originASN), h.originKey.ski[:]...)
-	upstream.announceUnsigned(0, 1, bgp.ReplacePathKeys(nil, record)...)
-	upstream.announceUnsigned(1, 2, bgp.ReplacePathKeys(nil, record[:len(record)-1])...)
-	downstream.waitForRoutes(2, nil)
-	assert.True(t, hasPathKey(downstream.getRoute(0), h.originKey))
-	// A peer without a record of the revocation needs the keys of the stale view.
-	waitForValue(t, "originKey received in an extension message", true, func() bool {
-		downstream.mutex.Lock()
-		defer downstream.mutex.Unlock()
-		_, isListed := downstream.unsignedKeys[h.originKey.getID()]
-		return isListed
-	})
-
-	missing := []model.KeyID{h.originKey.getID()}
-	downstream.send(fallback.AppendMissingKeys(nil, nil, missing))
-	downstream.waitForRoutes(1, nil)
-	assert.Empty(t, downstream.getRoute(0).message)
-	legacy.waitForRoutes(2, nil)
-	assert.False(t, hasPathKey(legacy.getRoute(0), h.originKey))
-	downstream.send(fallback.AppendMissingKeys(nil, missing, nil))
-	downstream.waitForRoutes(2, nil)
 }

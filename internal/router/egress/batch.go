@@ -180,7 +180,7 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 			}
 		}
 		canBeSigned := s.canBeSigned(key) && (key.format != formatPacked || s.sendsPacked)
-		if hasPathKeys := s.addsPathKeys && s.canBeSigned(key); needsUnsigned&bit == 0 && !canBeSigned && !hasPathKeys {
+		if needsUnsigned&bit == 0 && !canBeSigned {
 			// The format may have become the cause since the route was sent unsigned.
 			if s.canBeSigned(key) && s.sentUnsigned.Contains(index) {
 				s.unconvertible.Add(index)
@@ -297,7 +297,7 @@ func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
 		if position == len(b.groups) {
 			b.addGroup(tx, routes, decision, position == firstGroup)
 		}
-		if s.isWithheld(tx, routes.path, &b.groups[position]) {
+		if target := &b.groups[position]; target.canBeSigned && !target.isSigned && tx.DependsOn(routes.path, s.withheldKeys) {
 			s.queue.withheld.Add(route.index)
 			b.addWithdrawal(route.index, route.prefix)
 			continue
@@ -325,7 +325,6 @@ func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, 
 	b.export.Apply(decision, &added.Attributes, routes.family, &added.outgoing)
 	added.canBeSigned = s.canBeSigned(routes.runKey)
 	added.isSigned = added.canBeSigned && b.hasSignedForm(added) && !s.isInFallback(tx, routes.path, b.key)
-	s.setPathKeys(added)
 	if added.isSigned && routes.format != formatBGPsec {
 		outgoing := &added.outgoing
 		added.template, added.isSigned = packed.AppendTemplate(added.template[:0], s.session.Encoding, &outgoing.Attributes,

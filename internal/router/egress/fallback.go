@@ -20,7 +20,7 @@ func (s *Sender) SetSignedKeys(ids []model.KeyID) { s.replaceKeys(&s.signedKeys,
 // It returns once the advertised routes that this changes are queued.
 func (s *Sender) SetAllowedKeys(ids []model.KeyID) { s.replaceKeys(&s.allowedKeys, ids) }
 
-// SetWithheldKeys names all keys whose routes are withdrawn where they would be sent without signatures.
+// SetWithheldKeys names all keys whose valid routes are withdrawn where they would be sent without signatures.
 // It returns once the routes that this changes are queued.
 func (s *Sender) SetWithheldKeys(ids []model.KeyID) {
 	keys := rib.NewKeySet(ids)
@@ -34,12 +34,6 @@ func (s *Sender) SetWithheldKeys(ids []model.KeyID) {
 	affected := s.pipeline.findPrefixes(scope, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
 		return tx.DependsOn(route.Path, keys)
 	})
-	s.queueSentUnsigned(affected)
-	s.queueRoutesWithPathKeys(keys)
-}
-
-// queueSentUnsigned queues the members of affected that are in s.sentUnsigned.
-func (s *Sender) queueSentUnsigned(affected *rib.Set) {
 	s.changeQueues(func(*rib.ReadTx) {
 		var stripped rib.Set
 		stripped.AddIntersection(affected, &s.sentUnsigned)

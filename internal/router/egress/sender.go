@@ -54,10 +54,8 @@ type Sender struct {
 	unsignedKeys, signedKeys, allowedKeys, sentKeys rib.KeySet
 	// withheldKeys are those of SetWithheldKeys.
 	withheldKeys rib.KeySet
-	// addsPathKeys is set by SetViewStale, and hasForwardedPathKeys by setPathKeys.
-	addsPathKeys, hasForwardedPathKeys bool
-	retiredSKIs                        []model.SKI
-	requested                          requests
+	retiredSKIs  []model.SKI
+	requested    requests
 	// writes have been dequeued but not yet written.
 	writes []*pendingWrite
 	urgent urgentState
