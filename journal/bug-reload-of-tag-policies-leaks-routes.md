@@ -10,4 +10,4 @@ until all of it is applied. That includes their sessions that start meanwhile.
 **Test.** `TestReloadThatRenamesACommunityInImportAndExportPoliciesLeaksNoRoute`, and the tester's script.
 
 **Cost and limits.** Withdrawals to those peers wait too, so the pause ends after a quarter of a cycle even if the reload takes longer.
-Selection still sees the import policies change one at a time.
+Selection still sees the import policies change one at a time, which left [bug 384](bug-reload-of-import-policies-withdraws-routes.md).

@@ -2,6 +2,7 @@ package bgp
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net"
 	"net/netip"
@@ -51,7 +52,7 @@ func (p *Peer) isPassive() bool {
 }
 
 // openConnection resolves the host and, unless the peer is passive, dials it.
-func (p *Peer) openConnection() (*handshake, error) {
+func (p *Peer) openConnection(ctx context.Context) (*handshake, error) {
 	err := p.resolveHost()
 	if err != nil || p.isPassive() {
 		return nil, err
@@ -69,7 +70,7 @@ func (p *Peer) openConnection() (*handshake, error) {
 	if endpoint, err := netip.ParseAddrPort(destination); err == nil {
 		destination = netip.AddrPortFrom(withInterface(endpoint.Addr(), interfaceIndex), endpoint.Port()).String()
 	}
-	connection, err := dialer.DialContext(p.ctx, "tcp", destination)
+	connection, err := dialer.DialContext(ctx, "tcp", destination)
 	if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,8 @@ type peerMachine struct {
 	// bfd is used by the worker of the current session, and after the last worker has ended.
 	bfd bfdMonitor
 
-	isDialing bool
+	// cancelDial is nil unless a dial is in progress.
+	cancelDial context.CancelFunc
 	// openSent is the outbound connection that awaits an OPEN. openConfirm is
 	// the connection that awaits a KEEPALIVE. successor is a confirmed
 	// connection that waits for the handler of the previous session to return.
@@ -126,7 +127,7 @@ func (m *peerMachine) getState() string {
 		return StateOpenConfirm
 	case m.openSent != nil:
 		return StateOpenSent
-	case m.isDialing:
+	case m.cancelDial != nil:
 		return StateConnect
 	default:
 		return StateActive
@@ -137,9 +138,11 @@ func (m *peerMachine) startDial() {
 	if m.getState() != StateActive {
 		return
 	}
-	m.isDialing = true
+	ctx, cancel := context.WithCancel(m.peer.ctx)
+	m.cancelDial = cancel
 	m.workers.Go(func() {
-		h, err := m.peer.openConnection()
+		defer cancel()
+		h, err := m.peer.openConnection(ctx)
 		m.peer.sendEvent(peerEvent{eventDialed, h, err})
 	})
 }
@@ -152,7 +155,7 @@ func (m *peerMachine) handleEvent(event peerEvent) {
 		m.handleCommand(event)
 		return
 	case eventDialed:
-		m.isDialing = false
+		m.cancelDial = nil
 		if h != nil {
 			err = m.sendOpen(h)
 		}
@@ -185,7 +188,7 @@ func (m *peerMachine) handleEvent(event peerEvent) {
 		h.closeConnection(err)
 		m.adjustOffer(h, err)
 	}
-	if err != nil && m.session == nil && !isCollision(err) {
+	if err != nil && m.session == nil && !isCollision(err) && !errors.Is(err, context.Canceled) {
 		m.peer.recordError(err)
 	}
 }
@@ -257,6 +260,9 @@ func (m *peerMachine) acceptOpen(h *handshake) error {
 			return nil
 		}
 		other.closeConnection(newCollisionError())
+	}
+	if m.cancelDial != nil { // The peer would take a connection after its session's start for another restart.
+		m.cancelDial()
 	}
 	if h.isInbound {
 		m.prepareOpen(h)

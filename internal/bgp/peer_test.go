@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -226,4 +227,23 @@ func TestDialOfAPassivePeerSendsAnotherSpeakerNoNotification(t *testing.T) {
 		require.Error(t, err)
 		require.Equal(t, isPassive, AllowsGracefulRestart(err), "the handshake ended with %v", err)
 	}
+}
+
+func TestInboundOpenCancelsAnUnfinishedDial(t *testing.T) {
+	t.Parallel()
+	// One connection fills a backlog of 0, after which the kernel drops each SYN.
+	listener := testutil.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { _ = listener.Close() })
+	require.NoError(t, testutil.Must(listener.SyscallConn()).Control(func(descriptor uintptr) {
+		require.NoError(t, syscall.Listen(int(descriptor), 0))
+	}))
+	require.NoError(t, testutil.Must(net.Dial("tcp", listener.Addr().String())).Close())
+	raw := &rawPeer{speaker: startSpeaker(t, 64500, 1), open: openMessage{asn: 64501, routerID: makeRouterID(2), fourByteASN: true}}
+	raw.peer, raw.sessions = addTestPeer(t, raw.speaker, nil, PeerConfig{Address: listener.Addr().String(), ASN: 64501})
+	testutil.WaitUntil(t, testTimeout, "the speaker dials", func() bool { return raw.peer.Status().State == StateConnect })
+	raw.establishSession(t)
+	require.NoError(t, testutil.Must(listener.Accept()).Close())
+	require.NoError(t, listener.SetDeadline(time.Now().Add(1500*time.Millisecond))) // TCP repeats a SYN after 1 s.
+	_, err := listener.Accept()
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -66,10 +67,14 @@ func (h hostAddresses) findLocalInterface(session *policy.Session) (localInterfa
 func (h hostAddresses) updateSession(session *policy.Session, routerID netip.Addr) {
 	assigned := h[h.findLocalInterface(session)]
 	for family, selected := range selectDefaultNextHops(session.LocalAddress, routerID, assigned) {
+		initial, current := &session.InitialNextHops[family], &session.DefaultNextHops[family]
 		// A last resort does not replace a removed address, beside which peers can still use the link-local one.
-		current := &session.DefaultNextHops[family]
-		if !current.IsValid() || slices.Contains(assigned, selected) && !slices.Contains(assigned, *current) {
-			*current = selected
+		*current = cmp.Or(*current, selected)
+		for _, candidate := range []netip.Addr{*initial, *current, selected} {
+			if slices.Contains(assigned, candidate) {
+				*initial, *current = cmp.Or(*initial, candidate), candidate
+				break
+			}
 		}
 	}
 	session.OwnAddresses = nil

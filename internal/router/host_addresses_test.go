@@ -20,6 +20,7 @@ func TestDefaultNextHopOfTheOtherFamilyFollowsRenumbering(t *testing.T) {
 		{"10.0.1.1 2001:db8:1::1", "2001:db8:1::1"},
 		{"10.0.1.1", "2001:db8:1::1"},
 		{"", "2001:db8:1::1"},
+		{"10.0.1.1 2001:db8:1::1 2001:db8:2::1", "2001:db8:2::1"},
 	} {
 		addresses := hostAddresses{}
 		for text := range strings.FieldsSeq(step.assigned) {

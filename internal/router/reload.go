@@ -130,12 +130,12 @@ func (r *router) applyConfig(next *loadedConfig) error {
 		r.signing.signer.SetConfiguredKey(next.signingKey)
 		r.applyKeyChange()
 	}
-	r.table.SetPreferSignedAfterLength(next.PreferSigned == PreferSignedAfterPathLength)
 	r.egress.SetMaxSetSize(next.getMaxSetSize())
 	if err := r.peerStates.followRenames(next.Peers); err != nil {
 		r.logger.Warn("cannot store the names and addresses of drained and shut-down peers", "error", err)
 	}
 	defer r.pauseChangedExports(previous, next)()
+	r.table.SetPreferSignedAfterLength(next.PreferSigned == PreferSignedAfterPathLength)
 	r.applyPeers(next.Peers)
 	importerPolicy, _ := next.GetImporterPolicy().Bind(policy.Session{})
 	r.importer.SetImport(importerPolicy, 0)

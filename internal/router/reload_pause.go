@@ -8,29 +8,48 @@ import (
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
-// This file keeps a reload from exporting the routes of one configuration under the export policies of the other.
+// This file keeps a reload from exporting routes that result from a mix of two configurations.
 
 // pauseChangedExports pauses the UPDATEs to each peer whose export policy differs in next, if next also changes the
-// table's routes. The pause also delays withdrawals of revoked routes, so it ends after a quarter of a cycle at the latest.
+// table's routes. If it changes them in several steps, all peers and the kernel's routes are paused.
+// The pause also delays withdrawals of revoked routes, so it ends after a quarter of a cycle at the latest.
 func (r *router) pauseChangedExports(previous, next *loadedConfig) (resume func()) {
 	settings := map[SessionConfig]*PeerConfig{}
 	for index := range next.Peers {
 		settings[next.Peers[index].SessionConfig] = &next.Peers[index]
 	}
-	changesRoutes := !slices.Equal(previous.originations, next.originations)
-	sources := map[*rib.Source]bool{}
+	stepCount := 0
+	if !slices.Equal(previous.originations, next.originations) {
+		stepCount++
+	}
+	changedSources, allSources := map[*rib.Source]bool{}, map[*rib.Source]bool{}
 	for _, p := range r.peers.listPeers() {
+		allSources[p.receiver.Source()] = true
 		changesImport, changesExport := p.comparePolicies(settings[p.config])
-		changesRoutes = changesRoutes || changesImport
+		if changesImport {
+			stepCount++
+		}
 		if changesExport {
-			sources[p.receiver.Source()] = true
+			changedSources[p.receiver.Source()] = true
 		}
 	}
-	if !changesRoutes || len(sources) == 0 {
+	if len(allSources) > 0 && previous.PreferSigned != next.PreferSigned {
+		stepCount++
+	}
+	if stepCount > 1 {
+		changedSources = allSources
+	}
+	if stepCount == 0 || len(changedSources) == 0 {
 		return func() {}
 	}
-	r.egress.SetPausedSources(sources)
-	resumeOnce := sync.OnceFunc(func() { r.egress.SetPausedSources(nil) })
+	setPaused := func(sources map[*rib.Source]bool) {
+		r.egress.SetPausedSources(sources)
+		if r.kernel.writer != nil {
+			r.kernel.writer.SetPaused(sources != nil && stepCount > 1)
+		}
+	}
+	setPaused(changedSources)
+	resumeOnce := sync.OnceFunc(func() { setPaused(nil) })
 	timer := time.AfterFunc(time.Duration(r.cycle)/4, resumeOnce)
 	return func() {
 		timer.Stop()

@@ -33,3 +33,27 @@ func TestReloadThatRenamesACommunityInImportAndExportPoliciesLeaksNoRoute(t *tes
 	legacy.waitForRoutes(routeCount, nil)
 	require.Zero(t, readField(legacy, &legacy.withdrawalCount))
 }
+
+func TestReloadThatRenumbersTwoLocalPreferencesWithdrawsNoRoute(t *testing.T) {
+	const routeCount = 10_000
+	h := newHarness(t, time.Hour)
+	preferences := []uint32{9000, 8000}
+	for index, name := range []string{"customer", "provider"} {
+		h.config.Policies = append(h.config.Policies, policy.Config{Name: name, Rules: []policy.RuleConfig{{SetLocalPref: &preferences[index]}}})
+		h.config.Peers[index].ImportPolicies = []string{name}
+	}
+	h.config.Peers[1].Role, h.config.Peers[2].Role = RoleProvider, RoleProvider
+	customer, provider, observer := h.startFabric()
+	customer.announceUnsigned(0, routeCount)
+	provider.announceUnsigned(0, routeCount)
+	h.waitForReceived(api.ReceivedCounts{Unsigned: 2 * routeCount})
+	observer.waitForRoutes(routeCount, nil)
+	for range 3 {
+		preferences[0], preferences[1] = preferences[0]/2, preferences[1]/2
+		require.NoError(t, h.reloadConfig())
+		h.waitForEmptyQueues()
+	}
+	customer.announceUnsigned(routeCount, routeCount+1)
+	observer.waitForRoutes(routeCount+1, nil)
+	require.Zero(t, readField(observer, &observer.withdrawalCount))
+}

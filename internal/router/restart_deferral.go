@@ -124,18 +124,22 @@ func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) 
 	isReceiving := awaited.sendingCount > 0 || awaited.withholdingCount > 0 && idleTime < advertisingIdleTimeout
 	awaitsTables := awaited.sendingCount+awaited.withholdingCount+awaited.deferringCount > 0 || mayGrow
 	awaitsRoutes := awaitsTables || awaited.replacingCount > 0
-	if !awaitsSession && !awaitsTables && awaited.blockedCount == 0 {
+	if !awaitsSession && (!awaitsTables && awaited.blockedCount == 0 || !d.mayProgress(awaited, elapsed)) {
 		d.selectSessionToRestart(awaited, elapsed)
 	}
 	d.selectEarlyEndOfRIB(awaited.sessions, !awaitsSession && !awaitsRoutes, elapsed)
-	mayProgress := elapsed-d.progressAt < d.stallTimeout && elapsed < max(d.limit, d.stallTimeout) ||
-		awaited.pathsealCount > 0 && elapsed < d.sessionTimeout
-	awaitsRoutes = (awaitsRoutes || awaited.blockedCount > 0) && mayProgress
+	awaitsRoutes = (awaitsRoutes || awaited.blockedCount > 0) && d.mayProgress(awaited, elapsed)
 	isComplete = !awaitsSession && !awaitsRoutes
 	// An attempt that has connected gets as long again. A hung peer completes connections too, so it gets no more.
 	mayOpen := awaited.openingCount > 0 && elapsed < 2*d.connectTimeout
 	isRetentionEnding := elapsed >= d.stallTimeout || awaited.minRetentionTime > 0 && elapsed >= awaited.minRetentionTime/2
 	return isComplete || !mayConnect && !mayOpen && !isReceiving || isRetentionEnding, isComplete
+}
+
+// mayProgress is false once the wait for the tables of established sessions has timed out.
+func (d *restartDeferral) mayProgress(awaited awaitedTables, elapsed time.Duration) bool {
+	return elapsed-d.progressAt < d.stallTimeout && elapsed < max(d.limit, d.stallTimeout) ||
+		awaited.pathsealCount > 0 && elapsed < d.sessionTimeout
 }
 
 // selectEarlyEndOfRIB extends d.earlyLinks. hasOtherTables is true if only the tables of blocked peers are missing.

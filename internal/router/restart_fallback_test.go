@@ -54,3 +54,13 @@ func TestSessionRestartsForTheFallbackOnlyAfterAllOtherRoutes(t *testing.T) {
 		assert.Len(t, deferral.earlyLinks, test.expectedCount, name)
 	}
 }
+
+func TestSessionRestartsForTheFallbackOnceTheWaitForOtherTablesTimesOut(t *testing.T) {
+	deferral := newRestartDeferral(5*time.Second, 2*time.Minute, 10*time.Minute)
+	awaited := awaitedTables{replacingCount: 1, deferringCount: 1, sessions: []deferredSession{{link: &link{}, needsRestart: true}}}
+	_, isComplete := deferral.advance(awaited, time.Minute)
+	require.False(t, isComplete)
+	require.Len(t, deferral.earlyLinks, 1)
+	_, isComplete = deferral.advance(awaited, 2*time.Minute)
+	require.True(t, isComplete)
+}

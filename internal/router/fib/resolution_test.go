@@ -128,3 +128,18 @@ func TestCleanupKeepsTheGroupsOfATableWithTheSameLowOctet(t *testing.T) {
 	require.NoError(t, h.createWriter().groups.removeEarlierObjects())
 	require.Equal(t, expected, testutil.Must(listObjects()))
 }
+
+func TestPausedWriterKeepsItsQueueUntilItResumes(t *testing.T) {
+	writer := createTestHost(t).createWriter()
+	writer.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
+		source, attributes := tx.AddSource("peer", false), &policy.Attributes{}
+		prefix := bgp.PrefixFrom(netip.MustParsePrefix("198.51.100.0/24"))
+		tx.Announce(source, &rib.Announcement{Prefix: prefix, Path: tx.InternPath(source, attributes, attributes), State: model.RouteUnsigned})
+	})
+	for _, isPaused := range []bool{true, false} {
+		<-writer.signal
+		writer.SetPaused(isPaused)
+		require.Len(t, writer.signal, 1)
+		writer.accessGateways(func(tx *rib.ReadTx) { require.Equal(t, !isPaused, writer.dequeueRoutes(tx)) })
+	}
+}

@@ -35,6 +35,7 @@ type Writer struct {
 	signal      chan struct{}
 	retrySignal chan struct{}
 	isStarted   atomic.Bool
+	isPaused    atomic.Bool
 	writeCount  atomic.Uint64
 	// needsBackupScan is set by a change that the table does not show.
 	needsBackupScan atomic.Bool
@@ -97,6 +98,12 @@ func (w *Writer) OnNetworkChange() {
 	w.needsBackupScan.Store(true)
 	notify.Send(w.tracker.signal)
 	notify.Send(w.retrySignal)
+}
+
+// SetPaused stops or resumes the writing of queued routes. Nexthop groups still fail over.
+func (w *Writer) SetPaused(isPaused bool) {
+	w.isPaused.Store(isPaused)
+	notify.Send(w.signal)
 }
 
 // OnSourceLost moves the traffic of a source whose routes are about to be withdrawn to their backups.

@@ -12,6 +12,9 @@ func (w *Writer) dequeueRoutes(tx *rib.ReadTx) bool {
 	if len(w.lostSources) > 0 { // Its groups change first, in the next batch.
 		return false
 	}
+	if w.isPaused.Load() {
+		return false
+	}
 	dequeued := w.bulk.Take(w.changed.Take(w.indexes[:0], batchSize), batchSize)
 	w.indexes = dequeued[:0]
 	w.routes = w.routes[:0]

@@ -94,6 +94,8 @@ type Session struct {
 	UsesDefaultRoute bool
 	// OwnAddresses are the router's addresses besides LocalAddress, unless the peer runs on the same host.
 	OwnAddresses []netip.Addr
+	// InitialNextHops holds the first value of each of DefaultNextHops that was assigned to an interface.
+	InitialNextHops [2]netip.Addr
 	// DefaultNextHops holds the router's address for each family, and LinkLocalAddress that on Interface.
 	DefaultNextHops  [2]netip.Addr
 	LinkLocalAddress netip.Addr
