@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"net/http"
 	"syscall"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -124,7 +126,7 @@ func TestReplacementThatLeavesNoQuorumIsRefused(t *testing.T) {
 	for _, index := range followers[:2] {
 		testutil.WaitForSuccess(t, testTimeout, func() error { return replaceReplica(index) })
 	}
-	require.Error(t, replaceReplica(followers[2]))
+	require.Equal(t, http.StatusConflict, httpapi.GetStatus(replaceReplica(followers[2])))
 	members[0].publishSuccessor(t)
 }
 

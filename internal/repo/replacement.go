@@ -27,7 +27,8 @@ func (r *replica) checkRemainingQuorum(ctx context.Context, names []string, oldN
 			return nil
 		}
 	}
-	return httpapi.Errorf(http.StatusServiceUnavailable,
+	// After status 503 the client would try the next replica, whose release may lack this check.
+	return httpapi.Errorf(http.StatusConflict,
 		"only %d of %d replicas would serve without %q; start the others first, including the successors of earlier replacements",
 		servingCount, len(names), oldName)
 }
