@@ -117,13 +117,21 @@ func (r *keyRing) refreshIssuers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	recreated, err := r.recreateRollover(ctx, read)
+	if err != nil {
+		return err
+	}
 	return r.updateState(func(known *api.CAKeys) {
+		isLatest := read.Position.Compare(known.Position) >= 0
 		// A concurrent read may be older, and a repository in a new epoch may have lost the record.
-		if read.Rollover.Version < known.Rollover.Version {
+		if read.Rollover.Version < known.Rollover.Version || !isLatest && isRecreated(known.Rollover) {
 			read.Rollover = known.Rollover
 		}
+		if isLatest && recreated != nil && !hasSwitchedTo(read.Rollover, recreated.NewSKI) {
+			read.Rollover = *recreated
+		}
 		known.Rollover = read.Rollover
-		if read.Position.Compare(known.Position) >= 0 {
+		if isLatest {
 			*known = read
 		}
 	})

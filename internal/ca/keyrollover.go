@@ -113,6 +113,9 @@ func (k *keyRollover) runStep(ctx context.Context) error {
 	if state.succession == nil || k.Lease.GetStatus().State != api.LeaseActive {
 		return nil
 	}
+	if isRecreated(state.Rollover) {
+		return k.writeRecord(ctx, state.Rollover)
+	}
 	if k.writtenEpoch != state.Position.Epoch { // A new epoch may have lost the record.
 		if err := k.Repository.WriteCARollover(ctx, state.Rollover); err != nil {
 			return err
@@ -158,6 +161,9 @@ func (k *keyRollover) buildObservation(state keyState) succession.Observation {
 
 // writeRecord stores the successor of record's version. It requires k.writeMutex.
 func (k *keyRollover) writeRecord(ctx context.Context, record api.CARolloverRecord) error {
+	if isRecreated(record) { // The version must exceed that of the lost record, which a standby may still have.
+		record.Version = uint64(time.Now().UnixMilli())
+	}
 	record.Version++
 	if err := k.Repository.WriteCARollover(ctx, record); err != nil {
 		return err

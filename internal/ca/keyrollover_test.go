@@ -51,3 +51,42 @@ func TestRestoredCARenewsDuringItsNextRollover(t *testing.T) {
 		return err == nil
 	})
 }
+
+func (f *fixture) waitForAnchorPhase(expected string) {
+	client := f.newClient(0, identity.RoleOperator)
+	f.waitUntil("the trust anchor's rollover is in phase "+expected, func() bool {
+		var status api.CARollover
+		return client.Get(f.t.Context(), f.anchorProcess.formatURL(api.PathCARollover), &status) == nil && status.Phase == expected
+	})
+}
+
+func TestAnchorResumesRolloverOfRestoredSuccession(t *testing.T) {
+	for _, recovered := range []string{"no record", "record in phase stage"} {
+		t.Run(recovered, func(t *testing.T) {
+			f := startFixture(t, 1, nil)
+			f.saveTLSRoot(f.federation.GetAuthority(identity.FederationASN))
+			oldKey := testutil.Must(os.ReadFile(f.anchorSettings.KeyFile.String()))
+			operator, client := f.newClient(0, identity.RoleOperator), f.newAnchorClient()
+			postRequest := func(request api.CARolloverRequest) {
+				f.waitUntil("the request is accepted", func() bool {
+					return operator.Post(t.Context(), f.anchorProcess.formatURL(api.PathCARollover), request, nil) == nil
+				})
+			}
+			postRequest(api.CARolloverRequest{StagingSeconds: new(3600.0)})
+			f.waitForAnchorPhase(api.CAPhaseStage)
+			trust := api.Trust{Successions: []api.Succession{testutil.Must(client.ReadCAKeys(t.Context())).Rollover.Succession}}
+			if recovered == "no record" {
+				f.anchorProcess.stopDaemon()
+				f.startEpoch(2)
+				f.anchorProcess.startDaemon()
+				f.waitForAnchorPhase("")
+			}
+			f.waitUntil("the succession is restored", func() bool { return client.AddTrust(t.Context(), trust) == nil })
+			f.waitForAnchorPhase(api.CAPhaseDistribute)
+			require.Equal(t, oldKey, testutil.Must(os.ReadFile(f.anchorSettings.KeyFile.String())))
+			require.Equal(t, 2, testutil.Must(client.ReadCAKeys(t.Context())).ManifestCount)
+			postRequest(api.CARolloverRequest{Finish: true})
+			f.waitForAnchorPhase(api.CAPhaseDone)
+		})
+	}
+}
