@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
 )
 
 // PrecedesMemberRevocation reports whether entry, a KindMemberRevoked, starts before the recorded revocation of its enrolment.
@@ -39,4 +40,16 @@ func (e *editor) backdateMemberRevocation(member *Member, entry *Entry) {
 		member.Revocations = slices.Clone(member.Revocations)
 		member.Revocations[index].SuspectedAt = clock.SelectEarliestSet(entry.SuspectedAt, entry.OccurredAt)
 	}
+}
+
+// FindCAKeyCertification returns the first certification of the CA key ski of member, if the ledger has one. It scans the log.
+func (s *State) FindCAKeyCertification(member uint32, ski model.SKI) Decision {
+	for index := range s.log.countEntries() {
+		entry := s.log.getEntry(index)
+		// An imported enrolment may begin with a later key.
+		if entry.Member == member && entry.Kind == KindMemberCertified && (entry.SKI == ski || entry.EnrolmentSKI == ski) {
+			return newDecision(entry)
+		}
+	}
+	return Decision{}
 }

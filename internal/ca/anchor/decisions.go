@@ -132,6 +132,10 @@ func (s *memberSet) listLostRollovers(in memberInputs) (entries []ledger.Entry) 
 			s.revokedSerials.HasCertificate(stored) {
 			continue
 		}
+		// A lost rollover can have inherited its notBefore from a lost change of resources.
+		if in.computeIssueTime(stored).Before(in.ledger.FindCAKeyCertification(asn, latest.SKI).At) {
+			continue
+		}
 		entries = append(entries, newCertification(stored))
 		for _, replaced := range []*rpki.Certificate{s.successors[asn], s.current[asn]} {
 			if replaced != nil && replaced.SKI != stored.SKI {
@@ -165,7 +169,8 @@ func (s *memberSet) convertRequest(in memberInputs, request revocationRequest) (
 		if request.RequestedAt.IsZero() {
 			firstRequestedAt = in.convertTime(rpki.EstimateIssueTime(request.IssuedUntil, in.now))
 		}
-		if enrolmentSKI == member.EnrolmentSKI && member.Certification.At.Before(firstRequestedAt.Add(issueTimeResolution)) {
+		certification := in.ledger.FindCAKeyCertification(request.ASN, enrolmentSKI)
+		if certification.IsSet() && certification.At.Before(firstRequestedAt.Add(issueTimeResolution)) {
 			entry.SuspectedAt = firstRequestedAt
 		}
 		if !slices.Contains(member.RevokedEnrolments, enrolmentSKI) {

@@ -39,3 +39,21 @@ func TestLaterCertificateRepairsLostRollover(t *testing.T) {
 		}
 	}
 }
+
+func TestCertificateOfLostRolloverDoesNotReplaceLaterKey(t *testing.T) {
+	const asn = 64500
+	s := newSimulation(t, 0, map[string]int{})
+	standby := &s.hosts[1]
+	first := s.enrolMember(asn, s.active)
+	s.runDaemon(0)
+	s.advanceTime()
+	s.certifyKey(asn, s.generateSKI(), fmt.Sprintf("%X%024X", first.SKI, 0), standby)
+	for range 2 {
+		s.advanceTime()
+		s.advanceRollover(asn)
+		s.runDaemon(0)
+	}
+	s.active, s.members = standby, nil
+	s.runDaemon(0)
+	require.Equal(t, []model.SKI{s.rollovers[asn].next.SKI}, s.ledger.GetMember(asn).CAKeys)
+}

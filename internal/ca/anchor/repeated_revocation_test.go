@@ -42,12 +42,14 @@ func TestRevocationStartsAtTheFirstCommandOfAnyHost(t *testing.T) {
 	repetition := ledger.Entry{Kind: ledger.KindMemberRevoked, Time: now.Add(-time.Hour), Member: asn, EnrolmentSKI: enrolmentSKI}
 	nextEnrolment := ledger.Entry{Kind: ledger.KindMemberCertified, Time: now, Member: asn, SKI: model.SKI{2}, EnrolmentSKI: model.SKI{2}}
 	request := revocationRequest{ASN: asn, RequestedAt: requestedAt, EnrolmentSKI: enrolmentSKI}
+	repeated := revocationRequest{ASN: asn, FirstRequestedAt: requestedAt, RequestedAt: repetition.Time, EnrolmentSKI: enrolmentSKI}
 	for name, test := range map[string]struct {
 		request revocationRequest
 		entries []ledger.Entry
 	}{
 		"repeated at the standby":    {request, []ledger.Entry{repetition}},
 		"repeated and enrolled":      {request, []ledger.Entry{repetition, nextEnrolment}},
+		"twice, then enrolled":       {repeated, []ledger.Entry{repetition, nextEnrolment}},
 		"directory lacks the member": {revocationRequest{ASN: asn, RequestedAt: requestedAt}, []ledger.Entry{repetition}},
 		"request without a time":     {revocationRequest{ASN: asn, IssuedUntil: requestedAt.Add(-time.Hour), EnrolmentSKI: enrolmentSKI}, nil},
 	} {
