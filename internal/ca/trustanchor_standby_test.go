@@ -1,6 +1,8 @@
 package ca_test
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,6 +16,7 @@ import (
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/anchor"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -98,4 +101,37 @@ func TestStandbyAnchorRecordsOnlyItsEarlierRevocationRequest(t *testing.T) {
 		startedAt := readMember().Revocations[0].SuspectedAt
 		return !startedAt.IsZero() && !startedAt.After(earlier.OccurredAt)
 	})
+}
+
+func marshalVersionedJSON(content any) []byte {
+	return testutil.Must(json.Marshal(map[string]any{"version": 1, "content": content}))
+}
+
+func TestStandbyAnchorStoresCertificateDespiteRevocationOfEarlierEnrolment(t *testing.T) {
+	requestedAt := time.Now().Add(-time.Minute)
+	f := startFixture(t, 1, nil)
+	require.NoError(t, f.federation.GetAuthority(testASN).Save(filepath.Dir(f.memberSettings.KeyFile.String())))
+	standby, commands, directory := f.createStandbyAnchor()
+	request := marshalVersionedJSON(map[string]any{"asn": testASN, "requested_at": requestedAt, "enrolment_ski": model.SKI{1}})
+	require.NoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("as%d.revoking", testASN)), request, 0o600))
+	standby.startDaemon()
+	newSKI := f.startCARollover(testASN, f.member)
+	f.waitUntil("the standby has the new key's certificate", func() bool {
+		members, err := commands.ListMembers()
+		return err == nil && slices.ContainsFunc(members, func(member api.Member) bool { return member.SKI == newSKI && !member.Revoked })
+	})
+	require.True(t, commands.IsRevocationPending(testASN))
+}
+
+func TestRefusedSuccessionDoesNotBlockRevocation(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	root := f.federation.GetAuthority(identity.FederationASN)
+	f.anchorProcess.stopDaemon()
+	refused := marshalVersionedJSON([]api.Succession{{Next: f.anchor.GetCertificate().Raw}})
+	require.NoError(t, os.WriteFile(filepath.Join(f.anchorSettings.MembersDirectory.String(), ca.SuccessionsFileName), refused, 0o600))
+	require.NoError(t, root.RevokeMember(testASN))
+	f.saveTLSRoot(root)
+	require.NoError(t, f.anchor.RevokeMember(testASN, root.GetMemberRevocationTime(testASN)))
+	f.anchorProcess.startDaemon()
+	f.waitUntil("the revocation is confirmed", func() bool { return !f.anchor.IsRevocationPending(testASN) })
 }

@@ -79,7 +79,7 @@ func (s *state) buildTrustCommand(tlsUpdate []byte, successions []api.Succession
 	next := *s
 	for _, succession := range successions {
 		if slices.ContainsFunc(next.Trust.Successions, func(known api.Succession) bool {
-			return bytes.Equal(known.Next, succession.Next)
+			return hasSamePublicKey(known.Previous, succession.Previous) && hasSamePublicKey(known.Next, succession.Next)
 		}) {
 			continue
 		}
@@ -92,7 +92,7 @@ func (s *state) buildTrustCommand(tlsUpdate []byte, successions []api.Succession
 		}) {
 			return nil, fmt.Errorf("key succession returns to the trust anchor's earlier key %X", verified.Next.SKI)
 		}
-		if !bytes.Equal(succession.Previous, next.getCurrentAnchor()) || len(next.Trust.Successions) == maxSuccessionCount {
+		if !hasSamePublicKey(succession.Previous, next.getCurrentAnchor()) || len(next.Trust.Successions) == maxSuccessionCount {
 			return nil, fmt.Errorf("key succession does not start at the current trust anchor, or exceeds the limit of %d",
 				maxSuccessionCount)
 		}
@@ -105,6 +105,13 @@ func (s *state) buildTrustCommand(tlsUpdate []byte, successions []api.Succession
 		Version: s.Trust.Version, Hash: sha256.Sum256(slices.Concat(next.getCurrentAnchor(), tlsUpdate)),
 		TLSUpdate: tlsUpdate, Successions: next.Trust.Successions,
 	}, nil
+}
+
+// hasSamePublicKey compares two DER certificates. The repetition of a lost rollover issues another certificate for the same key.
+func hasSamePublicKey(x, y []byte) bool {
+	first, firstErr := x509.ParseCertificate(x)
+	second, secondErr := x509.ParseCertificate(y)
+	return firstErr == nil && secondErr == nil && bytes.Equal(first.RawSubjectPublicKeyInfo, second.RawSubjectPublicKeyInfo)
 }
 
 // hasKeyOf reports whether one of certificates has the key and the publication point of certificate.

@@ -184,3 +184,16 @@ func TestInitWithALaterAnchorKeyStoresItsSuccessions(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestSuccessionsAreComparedByPublicKey(t *testing.T) {
+	t.Parallel()
+	anchor, current := newTestAnchor(), newEmptyState()
+	require.NoError(t, current.setTrustAnchor(anchor.Certificate.Raw))
+	next, lost := anchor.startKeyRollover()
+	repeated := api.Succession(testutil.Must(anchor.IssueSuccession(next.Key, next.Certificate.GetCATemplate())))
+	current = current.applyCommand(&command{Epoch: 1, Trust: testutil.Must(current.buildTrustCommand(nil, []api.Succession{repeated}))})
+	_, later := next.startKeyRollover()
+	change, err := current.buildTrustCommand(nil, []api.Succession{lost.Succession, later.Succession})
+	require.NoError(t, err)
+	require.Equal(t, []api.Succession{repeated, later.Succession}, change.Successions)
+}

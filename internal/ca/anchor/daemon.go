@@ -313,7 +313,8 @@ func (a *anchorDaemon) watchRollovers(ctx context.Context) {
 func (a *anchorDaemon) confirmRevocations(ctx context.Context) {
 	for clock.Sleep(ctx, directoryPollInterval) {
 		_, acknowledged := a.getPublications()
-		if a.synchronizeTrust(ctx, ca.AcknowledgementTimeout) != nil || !acknowledged.isStored {
+		err := a.synchronizeTrust(ctx, ca.AcknowledgementTimeout)
+		if err != nil && !errors.Is(err, errSuccessionRefused) || !acknowledged.isStored {
 			continue
 		}
 		if requests := a.trust.selectPublished(acknowledged.requests); len(requests) > 0 {

@@ -67,7 +67,8 @@ func (a *anchorDaemon) storeRolledCertificates(ctx context.Context, in memberInp
 	missingSKIs := map[uint32]model.SKI{}
 	for _, member := range in.ledger.ListMembers() {
 		stored := in.stored.current[member.ASN]
-		_, isRevoking := in.stored.requests[member.ASN]
+		request, hasRequest := in.stored.requests[member.ASN]
+		isRevoking := hasRequest && slices.Contains(new(memberSet).listRequestedEnrolments(in, request), member.EnrolmentSKI)
 		if len(member.CAKeys) > 0 && member.CAKeys[0] != member.EnrolmentSKI && !isRevoking && (stored == nil || in.isKeyEnded(stored)) {
 			missingSKIs[member.ASN] = member.CAKeys[0]
 		}

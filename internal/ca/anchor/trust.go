@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
+	"net/http"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -17,6 +19,7 @@ import (
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki"
 )
@@ -26,6 +29,10 @@ const (
 	// trustHeadStart is the longest that a member's revocation waits for the TLS revocation to go first.
 	trustHeadStart = time.Second
 )
+
+// errSuccessionRefused means that the rest of the trust material has been exchanged.
+var errSuccessionRefused = errors.New("the repository refuses a key succession; remove " + ca.SuccessionsFileName +
+	" if another rollover has replaced a lost one")
 
 // trustWriter remembers what the repository has acknowledged of the anchor's trust material.
 type trustWriter struct {
@@ -120,7 +127,13 @@ func (a *anchorDaemon) AnnounceSuccessor(ctx context.Context, succession api.Suc
 
 // exchangeTrust adds local, which version describes, to the repository, and stores the resulting successions.
 func (a *anchorDaemon) exchangeTrust(ctx context.Context, local api.Trust, version trustVersion) error {
-	if err := a.Repository.AddTrust(ctx, local); err != nil {
+	if err := a.Repository.AddTrust(ctx, local); httpapi.GetStatus(err) == http.StatusBadRequest && len(local.Successions) > 0 {
+		// The succession of a lost rollover must not hold back the TLS update, or the successions that replace it.
+		if err := a.exchangeTrust(ctx, api.Trust{TLSUpdate: local.TLSUpdate}, trustVersion{}); err != nil {
+			return err
+		}
+		return fmt.Errorf("%w: %w", errSuccessionRefused, err)
+	} else if err != nil {
 		return err
 	}
 	merged, err := a.Repository.ReadTrust(ctx)
@@ -143,7 +156,8 @@ func (a *anchorDaemon) storeSuccessions(successions []api.Succession) error {
 	if err != nil || len(successions) < max(len(stored), 1) {
 		return err
 	}
-	path, isStored := a.directory.joinPath(ca.SuccessionsFileName), len(successions) == len(stored)
+	path := a.directory.joinPath(ca.SuccessionsFileName)
+	isStored := slices.EqualFunc(successions, stored, func(x, y api.Succession) bool { return bytes.Equal(x.Next, y.Next) })
 	err = a.trust.writer.RunWrite(path, func() error {
 		if err := a.writeLocator(successions[len(successions)-1]); err != nil || isStored {
 			return err
