@@ -57,3 +57,11 @@ func TestCertificateOfLostRolloverDoesNotReplaceLaterKey(t *testing.T) {
 	s.runDaemon(0)
 	require.Equal(t, []model.SKI{s.rollovers[asn].next.SKI}, s.ledger.GetMember(asn).CAKeys)
 }
+
+func TestStandbySkipsUnpublishedKeyOfLostRollover(t *testing.T) {
+	const asn = 64500
+	s := newSimulation(t, 0, map[string]int{})
+	current, staged, foreign := s.enrolMember(asn, s.active), s.enrolMember(asn, s.active), s.enrolMember(asn+1, s.active)
+	published := []*rpki.Certificate{foreign, staged, current}
+	require.Same(t, current, findFirstPublished(published, asn, []model.SKI{s.generateSKI(), foreign.SKI, current.SKI, staged.SKI}))
+}

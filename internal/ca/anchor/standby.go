@@ -64,13 +64,14 @@ func (a *anchorDaemon) synchronizeStandby(ctx context.Context) error {
 // storeRolledCertificates stores the published certificate of each member whose CA key rollover the directory lacks.
 // The standby's copy of the ledger ends the previous key, so a takeover after a recovery would otherwise withdraw the member.
 func (a *anchorDaemon) storeRolledCertificates(ctx context.Context, in memberInputs) error {
-	missingSKIs := map[uint32]model.SKI{}
+	missingSKIs := map[uint32][]model.SKI{}
 	for _, member := range in.ledger.ListMembers() {
 		stored := in.stored.current[member.ASN]
 		request, hasRequest := in.stored.requests[member.ASN]
 		isRevoking := hasRequest && slices.Contains(new(memberSet).listRequestedEnrolments(in, request), member.EnrolmentSKI)
-		if len(member.CAKeys) > 0 && member.CAKeys[0] != member.EnrolmentSKI && !isRevoking && (stored == nil || in.isKeyEnded(stored)) {
-			missingSKIs[member.ASN] = member.CAKeys[0]
+		hasRolled := member.IsCertified() && !slices.Contains(member.CAKeys, member.EnrolmentSKI)
+		if hasRolled && !isRevoking && (stored == nil || in.isKeyEnded(stored)) {
+			missingSKIs[member.ASN] = member.CAKeys
 		}
 	}
 	if len(missingSKIs) == 0 {
@@ -81,7 +82,7 @@ func (a *anchorDaemon) storeRolledCertificates(ctx context.Context, in memberInp
 	if err != nil {
 		return err
 	}
-	next := memberCertificates{current: maps.Clone(in.stored.current), revoked: slices.Clone(in.stored.revoked)}
+	var published []*rpki.Certificate
 	for uri, der := range point.Objects {
 		if path.Ext(uri) != rpki.CertificateExtension {
 			continue
@@ -91,7 +92,11 @@ func (a *anchorDaemon) storeRolledCertificates(ctx context.Context, in memberInp
 		if err != nil || certificate.CheckIssuer(a.GetIssuer().Certificate) != nil {
 			continue
 		}
-		if asn := ca.GetMemberASN(certificate); missingSKIs[asn] == certificate.SKI {
+		published = append(published, certificate)
+	}
+	next := memberCertificates{current: maps.Clone(in.stored.current), revoked: slices.Clone(in.stored.revoked)}
+	for asn, skis := range missingSKIs {
+		if certificate := findFirstPublished(published, asn, skis); certificate != nil {
 			if replaced := next.current[asn]; replaced != nil {
 				next.addRevoked(replaced)
 			}
@@ -105,6 +110,19 @@ func (a *anchorDaemon) storeRolledCertificates(ctx context.Context, in memberInp
 	}
 	if len(missingSKIs) > 0 {
 		return fmt.Errorf("the repository has no certificate for the current CA key of the ASNs %v", slices.Sorted(maps.Keys(missingSKIs)))
+	}
+	return nil
+}
+
+// findFirstPublished returns the certificate of member asn for the first of skis that has one, or nil.
+// The ledger never ends the key of a lost rollover, which has none.
+func findFirstPublished(published []*rpki.Certificate, asn uint32, skis []model.SKI) *rpki.Certificate {
+	for _, ski := range skis {
+		for _, certificate := range published {
+			if certificate.SKI == ski && ca.GetMemberASN(certificate) == asn {
+				return certificate
+			}
+		}
 	}
 	return nil
 }

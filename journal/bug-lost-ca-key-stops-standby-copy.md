@@ -1,0 +1,9 @@
+# The key of a lost rollover kept a standby from storing later certificates
+
+Bug 398, a remainder of 363. A model tester found it: after a lost and repeated rollover, a later recovery withdrew the member.
+
+Cause: a takeover restores the lost key's certification, which nothing ends. The standby looked only for the ledger's first key.
+
+Fix: it stores the first key that has a published certificate.
+
+Test: `TestStandbySkipsUnpublishedKeyOfLostRollover`. Cost: none.
