@@ -1,8 +1,8 @@
 package ca
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -129,8 +129,8 @@ func (k *keyRollover) runStep(ctx context.Context) error {
 	case succession.DestroyOldKey:
 		err = k.keys.saveIssuer()
 	}
-	if err := errors.Join(err, saveErr); err != nil || machine.Phase == state.Rollover.Phase {
-		return err
+	if err != nil || machine.Phase == state.Rollover.Phase { // saveErr must not keep the old key certified.
+		return cmp.Or(err, saveErr)
 	}
 	state.Rollover.CARollover = machine.CARollover
 	return k.writeRecord(ctx, state.Rollover)

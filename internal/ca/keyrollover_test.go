@@ -90,3 +90,33 @@ func TestAnchorResumesRolloverOfRestoredSuccession(t *testing.T) {
 		})
 	}
 }
+
+func TestUnsavedPreviousKeyDoesNotStallRollover(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	certificatePath := f.memberSettings.CertificateFile.String()
+	require.NoError(t, f.federation.GetAuthority(testASN).Save(filepath.Dir(f.memberSettings.KeyFile.String())))
+	files := map[string][]byte{}
+	for _, path := range []string{f.memberSettings.KeyFile.String(), certificatePath} {
+		files[path] = testutil.Must(os.ReadFile(path))
+	}
+	waitForPhase := func(expected string) {
+		f.waitUntil("the phase is "+expected, func() bool { return queryMember[api.CARollover](f, api.PathCARollover).Phase == expected })
+	}
+	f.startCARollover(testASN, f.member)
+	waitForPhase(api.CAPhaseDone)
+	f.member.stopDaemon()
+	f.replica.stopDaemon()
+	for path, content := range files {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	f.member.startDaemon()
+	client := f.newClient(testASN, identity.RoleOperator)
+	f.waitUntil("the CA has loaded its files", func() bool {
+		return client.Get(t.Context(), f.member.formatURL(api.PathLease), new(api.LeaseStatus)) == nil
+	})
+	require.NoError(t, os.Remove(certificatePath))
+	require.NoError(t, os.Mkdir(certificatePath, 0o700)) // Each write of the file fails.
+	f.replica.startDaemon()
+	f.startCARollover(testASN, f.member)
+	waitForPhase(api.CAPhaseRevoke)
+}
