@@ -108,7 +108,13 @@ func (a *anchorDaemon) getAuthorityDirectory() string {
 func (a *anchorDaemon) recoverMembers(ctx context.Context, readBack publisher.ReadBack) error {
 	_ = a.synchronizeTrust(ctx, trustHeadStart) // watchDirectory repeats it.
 	a.adoptRecord(readBack.Record)
+	// readBack omits a successor's revoked certificate, and a publication that does not reissue it ends that key.
+	rollovers, err := a.Repository.ListMemberRollovers(ctx)
+	if err != nil && httpapi.GetStatus(err) != http.StatusNotFound {
+		return err
+	}
 	a.reconcileMutex.Lock()
+	a.rollovers = rollovers
 	a.members = newMemberSet(readBack, a.Settings.ManifestLifetime.Duration())
 	a.members.removals.inherited = a.getRecord()
 	a.reconcileMutex.Unlock()

@@ -132,6 +132,9 @@ func (s *memberSet) listLostRollovers(in memberInputs) (entries []ledger.Entry) 
 			s.revokedSerials.HasCertificate(stored) {
 			continue
 		}
+		if slices.Index(in.ledger.GetMember(asn).CAKeys, stored.SKI) == 0 { // latest is the successor of stored.
+			continue
+		}
 		// A lost rollover can have inherited its notBefore from a lost change of resources.
 		if in.computeIssueTime(stored).Before(in.ledger.FindCAKeyCertification(asn, latest.SKI).At) {
 			continue

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki"
 )
@@ -64,4 +65,22 @@ func TestStandbySkipsUnpublishedKeyOfLostRollover(t *testing.T) {
 	current, staged, foreign := s.enrolMember(asn, s.active), s.enrolMember(asn, s.active), s.enrolMember(asn+1, s.active)
 	published := []*rpki.Certificate{foreign, staged, current}
 	require.Same(t, current, findFirstPublished(published, asn, []model.SKI{s.generateSKI(), foreign.SKI, current.SKI, staged.SKI}))
+}
+
+func TestLaterCertificateOfPreviousKeyDoesNotEndStagedKey(t *testing.T) {
+	const asn = 64500
+	s := newSimulation(t, 0, map[string]int{})
+	s.enrolMember(asn, s.active)
+	s.runDaemon(0)
+	for range 3 {
+		s.advanceRollover(asn)
+		s.runDaemon(0)
+	}
+	s.advanceTime()
+	previous := s.findPublished(s.rollovers[asn].previousSKI)
+	s.certifyKey(asn, previous.SKI, previous.GetKeyLabel(), s.active)
+	delete(s.published, ca.FormatCertificateName(previous)) // A read-back omits the replaced certificate.
+	s.members = nil
+	s.runDaemon(0)
+	require.NotNil(t, s.findPublished(s.rollovers[asn].next.SKI))
 }
