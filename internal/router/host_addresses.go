@@ -68,10 +68,10 @@ func (h hostAddresses) updateSession(session *policy.Session, routerID netip.Add
 	assigned := h[h.findLocalInterface(session)]
 	for family, selected := range selectDefaultNextHops(session.LocalAddress, routerID, assigned) {
 		initial, current := &session.InitialNextHops[family], &session.DefaultNextHops[family]
-		// A last resort does not replace a removed address, beside which peers can still use the link-local one.
+		// The IPv4-mapped address does not replace a removed one, beside which peers can still use the link-local one.
 		*current = cmp.Or(*current, selected)
 		for _, candidate := range []netip.Addr{*initial, *current, selected} {
-			if slices.Contains(assigned, candidate) {
+			if slices.Contains(assigned, candidate) || candidate == routerID {
 				*initial, *current = cmp.Or(*initial, candidate), candidate
 				break
 			}

@@ -30,3 +30,11 @@ func TestDefaultNextHopOfTheOtherFamilyFollowsRenumbering(t *testing.T) {
 		require.Equal(t, step.expected, session.DefaultNextHops[bgp.IPv6].String(), step.assigned)
 	}
 }
+
+func TestAddedAddressDoesNotReplaceTheRouterIDAsNextHop(t *testing.T) {
+	session := policy.Session{Interface: 2, LocalAddress: netip.MustParseAddr("2001:db8::1")}
+	routerID := netip.MustParseAddr("192.0.2.1")
+	hostAddresses{2: {session.LocalAddress}}.updateSession(&session, routerID)
+	hostAddresses{2: {session.LocalAddress, netip.MustParseAddr("10.9.9.1")}}.updateSession(&session, routerID)
+	require.Equal(t, routerID, session.DefaultNextHops[bgp.IPv4])
+}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -42,15 +43,21 @@ func (r *router) pauseChangedExports(previous, next *loadedConfig) (resume func(
 	if stepCount == 0 || len(changedSources) == 0 {
 		return func() {}
 	}
-	setPaused := func(sources map[*rib.Source]bool) {
-		r.egress.SetPausedSources(sources)
-		if r.kernel.writer != nil {
-			r.kernel.writer.SetPaused(sources != nil && stepCount > 1)
-		}
+	r.egress.SetPausedSources(changedSources)
+	pausesKernel := r.kernel.writer != nil && stepCount > 1
+	if pausesKernel {
+		r.kernel.writer.Pause()
 	}
-	setPaused(changedSources)
-	resumeOnce := sync.OnceFunc(func() { setPaused(nil) })
-	timer := time.AfterFunc(time.Duration(r.cycle)/4, resumeOnce)
+	deadline := time.Now().Add(time.Duration(r.cycle) / 4)
+	resumeOnce := sync.OnceFunc(func() {
+		if pausesKernel {
+			ctx, cancel := context.WithTimeout(context.Background(), min(time.Until(deadline), r.cycle.RefreshTimeout()))
+			defer cancel()
+			r.kernel.writer.Resume(ctx)
+		}
+		r.egress.SetPausedSources(nil)
+	})
+	timer := time.AfterFunc(time.Until(deadline), resumeOnce)
 	return func() {
 		timer.Stop()
 		resumeOnce()

@@ -85,6 +85,8 @@ type restartDeferral struct {
 	routeCount, unsignedCount, sessionCount int
 	previous                                awaitedTables
 	progressAt                              time.Duration
+	// hasSkippedTables is true once the wait for tables has timed out. A restarted session then delays only End-of-RIB.
+	hasSkippedTables bool
 	// earlyLinks holds the sessions that get End-of-RIB before the table is complete.
 	earlyLinks []*link
 }
@@ -123,8 +125,9 @@ func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) 
 	mayGrow := awaited.unterminatedCount > 0 && idleTime < tableIdleTimeout
 	isReceiving := awaited.sendingCount > 0 || awaited.withholdingCount > 0 && idleTime < advertisingIdleTimeout
 	awaitsTables := awaited.sendingCount+awaited.withholdingCount+awaited.deferringCount > 0 || mayGrow
+	d.hasSkippedTables = d.hasSkippedTables || !awaitsSession && !d.mayProgress(awaited, elapsed)
 	awaitsRoutes := awaitsTables || awaited.replacingCount > 0
-	if !awaitsSession && (!awaitsTables && awaited.blockedCount == 0 || !d.mayProgress(awaited, elapsed)) {
+	if !awaitsSession && (!awaitsTables && awaited.blockedCount == 0 || d.hasSkippedTables) {
 		d.selectSessionToRestart(awaited, elapsed)
 	}
 	d.selectEarlyEndOfRIB(awaited.sessions, !awaitsSession && !awaitsRoutes, elapsed)

@@ -61,6 +61,9 @@ func TestSessionRestartsForTheFallbackOnceTheWaitForOtherTablesTimesOut(t *testi
 	_, isComplete := deferral.advance(awaited, time.Minute)
 	require.False(t, isComplete)
 	require.Len(t, deferral.earlyLinks, 1)
+	awaited.sessions = []deferredSession{{link: &link{}, needsRestart: true}}
+	deferral.advance(awaited, time.Minute)
+	require.Len(t, deferral.earlyLinks, 2, "the next session restarts without another wait")
 	_, isComplete = deferral.advance(awaited, 2*time.Minute)
 	require.True(t, isComplete)
 }

@@ -100,7 +100,8 @@ func (s *Sender) planWork(tx *rib.ReadTx, freeWindow int) (work writerWork) {
 		s.session.RestartWindow()
 	}
 	// Default routes and End-of-RIB must follow the earlier batches, so no more are started meanwhile.
-	if len(s.writes) == 0 && s.defaults.isPending {
+	isIdle := len(s.writes) == 0 && !s.isPaused()
+	if isIdle && s.defaults.isPending {
 		s.defaults = defaultRoutes{isSending: true}
 		work.defaultExport = s.GetExport()
 		if !work.defaultExport.OriginatesDefault() {
@@ -108,7 +109,7 @@ func (s *Sender) planWork(tx *rib.ReadTx, freeWindow int) (work writerWork) {
 		}
 		return work
 	}
-	if len(s.writes) == 0 && s.isEndOfRIBPending() {
+	if isIdle && s.isEndOfRIBPending() {
 		return writerWork{sendsEndOfRIB: true}
 	}
 	work.blockedWrite = s.urgent.blockedWrite

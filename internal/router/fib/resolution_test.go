@@ -130,16 +130,31 @@ func TestCleanupKeepsTheGroupsOfATableWithTheSameLowOctet(t *testing.T) {
 }
 
 func TestPausedWriterKeepsItsQueueUntilItResumes(t *testing.T) {
-	writer := createTestHost(t).createWriter()
-	writer.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
-		source, attributes := tx.AddSource("peer", false), &policy.Attributes{}
-		prefix := bgp.PrefixFrom(netip.MustParsePrefix("198.51.100.0/24"))
-		tx.Announce(source, &rib.Announcement{Prefix: prefix, Path: tx.InternPath(source, attributes, attributes), State: model.RouteUnsigned})
-	})
-	for _, isPaused := range []bool{true, false} {
-		<-writer.signal
-		writer.SetPaused(isPaused)
-		require.Len(t, writer.signal, 1)
-		writer.accessGateways(func(tx *rib.ReadTx) { require.Equal(t, !isPaused, writer.dequeueRoutes(tx)) })
+	h := createTestHost(t)
+	require.NotZero(t, h.findGateway("10.0.1.2"))
+	writer := h.createWriter()
+	announceRoute := func(prefix, nextHop string) {
+		writer.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
+			source, attributes := tx.AddSource(prefix, true), &policy.Attributes{}
+			attributes.NextHop = parseNextHop(nextHop)
+			path := tx.InternPath(source, attributes, attributes)
+			tx.Announce(source, &rib.Announcement{Prefix: bgp.PrefixFrom(netip.MustParsePrefix(prefix)), Path: path, State: model.RouteUnsigned})
+		})
 	}
+	announceRoute("192.0.2.0/24", "10.0.1.2")
+	announceRoute("203.0.113.0/24", "198.51.100.7")
+	<-writer.tracker.signal
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { writer.tracker.run(t.Context(), func() bool { return true }, func([]policy.NextHop) {}) })
+	require.True(t, writer.ResolveNextHops(t.Context()))
+
+	writer.Pause()
+	announceRoute("198.51.100.0/24", "10.0.1.2")
+	<-writer.signal
+	writer.accessGateways(func(tx *rib.ReadTx) { require.False(t, writer.dequeueRoutes(tx)) })
+	writer.Resume(t.Context())
+	require.Empty(t, writer.GetStatus().UnresolvableNextHops)
+	require.Len(t, writer.signal, 1)
+	writer.accessGateways(func(tx *rib.ReadTx) { require.True(t, writer.dequeueRoutes(tx)) })
 }

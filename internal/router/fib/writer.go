@@ -100,9 +100,13 @@ func (w *Writer) OnNetworkChange() {
 	notify.Send(w.retrySignal)
 }
 
-// SetPaused stops or resumes the writing of queued routes. Nexthop groups still fail over.
-func (w *Writer) SetPaused(isPaused bool) {
-	w.isPaused.Store(isPaused)
+// Pause stops the writing of queued routes. Nexthop groups still fail over.
+func (w *Writer) Pause() { w.isPaused.Store(true) }
+
+// Resume first resolves the next hops, unless ctx ends: a paused writer signals no change of the routes that cover them.
+func (w *Writer) Resume(ctx context.Context) {
+	w.ResolveNextHops(ctx)
+	w.isPaused.Store(false)
 	notify.Send(w.signal)
 }
 
