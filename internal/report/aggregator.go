@@ -54,6 +54,10 @@ type routerRecord struct {
 	caches []*cacheRecord
 	// formerPeers holds the PeerIDs of its earlier reports, with the time until which each was listed.
 	formerPeers map[uint64]time.Time
+	// stallTimers is empty for a router that reports details.
+	stallTimers map[model.KeyID]*stallTimer
+	// timedKeysByWave holds the keys of those answers in report that have a stall timer.
+	timedKeysByWave map[waveID]model.KeyID
 }
 
 // getDetails returns the zero value for unknown details.
@@ -184,6 +188,7 @@ func (a *Aggregator) AddReport(report api.RouterReport, receivedAt time.Time) {
 	record.report = report
 	record.reported = true
 	record.lastReportAt = receivedAt
+	a.updateStallTimers(record)
 }
 
 // allAcceptUnsigned reports whether every enrolled router has said that it accepts unsigned routes, and has no rule on the path state.
