@@ -13,6 +13,7 @@ asking, a zero in the first wave after a pause stands for its previous count, so
 |---|---|
 | Expire a cut-off cache's probes | Not built. It helps neither a cut-off router nor one behind a v0.2.0 cache. |
 | Take each timer's key from the answers | Built first. Its unit test passed and the script failed: forwarded answers have no SKI. |
+| Let waves without routes extend the timer too | Built second. In three simulations with slow messages, drains never ended. |
 
 **Test.** `TestZeroAfterASuspensionHoldsTheDrainIfAPreviousReleaseRouterKeptItsProbes`. The drain was held under all three faults. With a re-sign during the cache's outage, it ended without a loss.
 
@@ -20,6 +21,6 @@ asking, a zero in the first wave after a pause stands for its previous count, so
 reconnected or stopped, or until `--allow-fallback`. The router still carries the routes unsigned meanwhile.
 
 **What remains.** The bound needs a leader that has seen the router's routes, so a leader change during the fault still opens the drain:
-[the script](../knownissues/scripts/new-leader-opens-stalled-drain). By the code, so does a fault that starts between the first probe and its answer.
+[the script](../knownissues/scripts/new-leader-opens-stalled-drain). By the code, so does a fault that starts between the first probe and its answer, or a second fault during the repeated pause.
 Once the fault has ended, a v0.2.0 router reports the same after a request as after a re-sign, so a new leader cannot tell them apart.
 The fix left to try has the CA carry the timers between leaders, which changes the protocol.

@@ -56,8 +56,8 @@ type routerRecord struct {
 	formerPeers map[uint64]time.Time
 	// stallTimers is empty for a router that reports details.
 	stallTimers map[model.KeyID]*stallTimer
-	// timedKeysByWave holds the keys of those answers in report that have a stall timer.
-	timedKeysByWave map[waveID]model.KeyID
+	// timedWaves holds only waves that report answers.
+	timedWaves map[waveID]timedWave
 }
 
 // getDetails returns the zero value for unknown details.

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -19,21 +20,31 @@ type stallTimer struct {
 	wave       uint64
 	routeCount int32
 	startedAt  time.Time
-	// probedAt is the latest time at which the router may have held a probe of the key.
+	// probedAt is the latest time at which the router may have held the probe of a wave with timedWave.hasRoutes.
 	probedAt time.Time
+}
+
+// timedWave is a wave that a router has answered while its key had a stallTimer.
+type timedWave struct {
+	key model.KeyID
+	// hasRoutes means that an answer had routes. Other waves extend no timer: if they did, a delay of
+	// half a cycle in removing probes would hold a complete drain without limit.
+	hasRoutes bool
+	// hiddenRouteCount replaces a zero for the rest of the wave, whose probes sustain the router's request.
+	hiddenRouteCount int32
 }
 
 // updateStallTimers follows each change of record.report.
 func (a *Aggregator) updateStallTimers(record *routerRecord) {
-	now, previousKeys := record.lastReportAt, record.timedKeysByWave
-	record.timedKeysByWave = nil
+	now, previousWaves := record.lastReportAt, record.timedWaves
+	record.timedWaves = nil
 	if record.report.Details != nil {
 		record.stallTimers = nil
 		return
 	}
 	// The router may have held the probes of its previous report throughout its silence.
-	for _, key := range previousKeys {
-		if timer := record.stallTimers[key]; timer != nil {
+	for _, wave := range previousWaves {
+		if timer := record.stallTimers[wave.key]; timer != nil && wave.hasRoutes {
 			timer.probedAt = now
 		}
 	}
@@ -41,20 +52,26 @@ func (a *Aggregator) updateStallTimers(record *routerRecord) {
 		return now.Sub(timer.probedAt) > a.cycle.FreshnessLimit()
 	})
 	for _, answer := range record.report.Answers {
-		if answer.RouteCount == 0 && len(record.stallTimers) == 0 {
+		id := getAnswerID(&answer)
+		wave, isKnown := previousWaves[id]
+		if !isKnown && (answer.RouteCount > 0 || len(record.stallTimers) > 0) {
+			wave.key, isKnown = a.findProbedKey(id)
+		}
+		if !isKnown {
 			continue
 		}
-		id := getAnswerID(&answer)
-		key, isKnown := previousKeys[id]
-		if !isKnown {
-			key, isKnown = a.findProbedKey(id)
+		switch timer := record.advanceStallTimer(wave.key, &answer, a.cycle); {
+		case timer == nil && wave.hiddenRouteCount == 0:
+			continue
+		case answer.RouteCount > 0:
+			wave.hasRoutes = true
+		case timer != nil && timer.wave != answer.Wave:
+			wave.hiddenRouteCount = timer.routeCount
 		}
-		if isKnown && record.advanceStallTimer(key, &answer, a.cycle) {
-			if record.timedKeysByWave == nil {
-				record.timedKeysByWave = map[waveID]model.KeyID{}
-			}
-			record.timedKeysByWave[id] = key
+		if record.timedWaves == nil {
+			record.timedWaves = map[waveID]timedWave{}
 		}
+		record.timedWaves[id] = wave
 	}
 }
 
@@ -68,8 +85,8 @@ func (a *Aggregator) findProbedKey(id waveID) (key model.KeyID, isFound bool) {
 	return key, false
 }
 
-// advanceStallTimer reports whether key has a timer after answer.
-func (r *routerRecord) advanceStallTimer(key model.KeyID, answer *api.ProbeAnswer, cycle model.Cycle) bool {
+// advanceStallTimer returns the timer of key after answer, or nil.
+func (r *routerRecord) advanceStallTimer(key model.KeyID, answer *api.ProbeAnswer, cycle model.Cycle) *stallTimer {
 	now, timer, routeCount := r.lastReportAt, r.stallTimers[key], getAnswerValue(answer).routeCount
 	switch {
 	case timer != nil && routeCount > 0:
@@ -82,18 +99,16 @@ func (r *routerRecord) advanceStallTimer(key model.KeyID, answer *api.ProbeAnswe
 		}
 		r.stallTimers[key] = &stallTimer{wave: answer.Wave, routeCount: routeCount, startedAt: now, probedAt: now}
 	}
-	return r.stallTimers[key] != nil
+	return r.stallTimers[key]
 }
 
 // addHiddenRoutes replaces a zero that may result from a request for unsigned routes with the router's previous count.
 // It does so only for the first wave after a suspension: the CA times uninterrupted probes itself, and one that never
 // suspends them could not end the request.
 func (r *routerRecord) addHiddenRoutes(query api.GateQuery, answer answerValue) answerValue {
-	if r.report.Details != nil || !answer.isPresent || query.AllowsFallback || query.Probe.Emergency || query.Probe.PreviousWave != 0 {
+	if r.report.Details != nil || query.AllowsFallback || query.Probe.Emergency || query.Probe.PreviousWave != 0 {
 		return answer
 	}
-	if timer := r.stallTimers[query.Probe.Key]; timer != nil && timer.wave != query.Probe.Wave {
-		answer.routeCount = timer.routeCount
-	}
+	answer.routeCount = cmp.Or(answer.routeCount, r.timedWaves[getProbeID(query.Probe)].hiddenRouteCount)
 	return answer
 }

@@ -51,7 +51,10 @@ func TestZeroAfterASuspensionHoldsTheDrainIfAPreviousReleaseRouterKeptItsProbes(
 			aggregator.ExpireProbes(now)
 		}
 		aggregator.SetProbes(testASN, []api.Probe{test.query.Probe}, now.Add(testCycle))
-		addReport(api.ProbeAnswer{Key: forwardedKey, Wave: test.query.Probe.Wave})
+		for range 4 { // The CA suspends the probes again after two thirds of a cycle.
+			addReport(api.ProbeAnswer{Key: forwardedKey, Wave: test.query.Probe.Wave})
+			now = now.Add(testCycle / 5)
+		}
 		evidence := aggregator.EvaluateGate(testASN, test.query, 0, now)
 		assert.Equal(t, test.expectedRouteCount, evidence.RouteCount, name)
 		assert.Equal(t, min(test.expectedRouteCount, 1), evidence.UndetailedDependentCount, name)
