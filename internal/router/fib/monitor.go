@@ -49,6 +49,8 @@ type Monitor struct {
 	reloadDeadline time.Time
 	// These signal that the router's own routes or nexthop objects may differ from what it wrote.
 	ownRoutesChanged, ownObjectsChanged chan struct{}
+	// ownRoutesFlushed signals that the kernel itself may have removed some of the router's routes.
+	ownRoutesFlushed chan struct{}
 
 	// writeMutex excludes the router's own writes from a dump.
 	writeMutex sync.Mutex
@@ -65,7 +67,7 @@ func OpenMonitor(table uint32) (*Monitor, error) {
 	}
 	m := &Monitor{
 		socket: socket, table: table, network: &network{}, tiedPrefixes: map[netip.Prefix]bool{}, replacementTimeout: 200 * time.Millisecond,
-		ownRoutesChanged: make(chan struct{}, 1), ownObjectsChanged: make(chan struct{}, 1),
+		ownRoutesChanged: make(chan struct{}, 1), ownObjectsChanged: make(chan struct{}, 1), ownRoutesFlushed: make(chan struct{}, 1),
 	}
 	err = m.reloadNetwork(nil)
 	if err != nil {
@@ -141,7 +143,7 @@ func (m *Monitor) applyNextEvent(buffer []byte) (downInterfaces []uint32, err er
 		case unix.RTM_DELADDR:
 			if m.mayFollowSilentIPv6Flush(message) {
 				needsReload = true
-				notify.Send(m.ownRoutesChanged)
+				notify.Send(m.ownRoutesFlushed)
 			}
 		}
 	}

@@ -51,6 +51,9 @@ type dumpChunk struct {
 	isFirst, isLast bool
 	// err accompanies isLast.
 	err error
+	// followsOnlyFlush accompanies isLast if nothing but ownRoutesFlushed has signalled a change. The differences are then
+	// routes that the kernel has flushed or that an IPv6 dump has skipped, and do not count as another program's changes.
+	followsOnlyFlush bool
 }
 
 // comparison is the state of one pass over the kernel's table.
@@ -82,10 +85,13 @@ func (w *Writer) dumpOnDemand(ctx context.Context, chunks chan<- dumpChunk) {
 		}
 	}
 	for timeout := reconcileInterval; ; {
+		followsFlush := false
 		select {
 		case <-ctx.Done():
 			return
 		case <-w.tracker.monitor.ownRoutesChanged:
+		case <-w.tracker.monitor.ownRoutesFlushed:
+			followsFlush = true
 		case <-time.After(timeout):
 		}
 		for w.isBusy() && ctx.Err() == nil {
@@ -94,7 +100,7 @@ func (w *Writer) dumpOnDemand(ctx context.Context, chunks chan<- dumpChunk) {
 		startedAt := time.Now()
 		send(dumpChunk{isFirst: true})
 		err := dumpOwnRoutes(w.tracker.monitor.table, func(routes []kernelRoute) bool { return send(dumpChunk{routes: routes}) })
-		send(dumpChunk{isLast: true, err: err})
+		send(dumpChunk{isLast: true, err: err, followsOnlyFlush: followsFlush && len(w.tracker.monitor.ownRoutesChanged) == 0})
 		timeout = reconcileInterval
 		if err != nil {
 			timeout = time.Second
@@ -147,7 +153,9 @@ func (w *Writer) handleDumpChunk(kernel *kernelTable, chunk dumpChunk) {
 			err = errors.Join(err, w.groups.removeEarlierObjects())
 		}
 		w.setComparisonError(err)
-		w.recordRepair(finished.differenceCount)
+		if !chunk.followsOnlyFlush {
+			w.recordRepair(finished.differenceCount)
+		}
 		w.reconcileGroups()
 	}
 }

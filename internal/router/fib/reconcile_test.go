@@ -1,6 +1,7 @@
 package fib
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -93,10 +94,39 @@ func TestSilentFlushByDisablingIPv6CorrectsForeignAndOwnRoutes(t *testing.T) {
 	h.addKernelRoute("2001:db8:ff::2/128", "2001:db8:1::2")
 	h.installRoute("2001:db8:9::/48", "2001:db8:ff::2")
 	select {
-	case <-h.ownRoutesChanged:
+	case <-h.ownRoutesFlushed:
 	default:
 	}
 	require.NoError(t, os.WriteFile("/proc/sys/net/ipv6/conf/east/disable_ipv6", []byte("1"), 0o600))
 	require.Zero(t, h.findGateway("2001:db8:ff::2"))
-	require.Len(t, h.ownRoutesChanged, 1)
+	require.Len(t, h.ownRoutesFlushed, 1)
+}
+
+func TestComparisonAfterOnlyAnAddressRemovalCountsNoRepair(t *testing.T) {
+	h := createTestHost(t)
+	kernel, err := openKernelTable(unix.RT_TABLE_MAIN)
+	require.NoError(t, err)
+	defer kernel.close()
+	for expectedCount := range uint64(2) {
+		monitor := &Monitor{table: h.table, network: h.network, ownRoutesChanged: make(chan struct{}, 1), ownRoutesFlushed: make(chan struct{}, 1)}
+		monitor.ownRoutesFlushed <- struct{}{}
+		if expectedCount > 0 {
+			monitor.ownRoutesChanged <- struct{}{}
+		}
+		table := rib.NewTable()
+		var writer *Writer
+		table.Update(transition.CauseLocal, func(tx *rib.Tx) { writer = NewWriter(table, tx, monitor, slog.New(slog.DiscardHandler)) })
+		ctx, cancel := context.WithCancel(t.Context())
+		chunks := make(chan dumpChunk)
+		go writer.dumpOnDemand(ctx, chunks)
+		chunk := <-chunks
+		writer.handleDumpChunk(kernel, chunk)
+		writer.comparison.differenceCount = 1
+		for !chunk.isLast {
+			chunk = <-chunks
+		}
+		cancel()
+		writer.handleDumpChunk(kernel, chunk)
+		require.Equal(t, expectedCount, writer.repairs.totalRouteCount)
+	}
 }
