@@ -115,3 +115,25 @@ func TestFirstTableOfAStaleRouterThatDoesNotSignWaitsForMissingKeys(t *testing.T
 	h.connectPeer(signedASN, true).waitForRoutes(1, nil)
 	assert.Greater(t, time.Since(startTime), time.Second)
 }
+
+func TestStaleRouterWithdrawsDowngradedRoutesWithAnEarlierHopUnderAMissingKey(t *testing.T) {
+	h := newHarness(t, 2*time.Second)
+	h.startSigningRouter(nil)
+	upstream := h.connectPeer(upstreamASN, true)
+	h.peerFeatures = fallbackFeatures
+	newKey := newTestKey(t, originASN)
+	h.publishKeys(h.originKey, newKey, h.upstreamKey)
+	downstream := h.connectPeer(signedASN, true)
+	h.publishKeys(h.originKey, newKey)
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(1, 2, h.upstreamKey)
+	downstream.waitForRoutes(2, nil)
+
+	downstream.send(fallback.AppendMissingKeys(nil, nil, fallback.MergeKeys([]model.KeyID{h.originKey.getID()}, []model.KeyID{h.upstreamKey.getID()})))
+	downstream.waitForRoutes(1, nil)
+	assert.Empty(t, downstream.getRoute(0).message)
+	upstream.announceRoutes(0, 1, newKey, h.upstreamKey)
+	downstream.waitForRoutes(2, nil)
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	downstream.waitForRoutes(1, nil)
+}

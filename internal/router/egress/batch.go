@@ -180,7 +180,7 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 			}
 		}
 		canBeSigned := s.canBeSigned(key) && (key.format != formatPacked || s.sendsPacked)
-		if needsUnsigned&bit == 0 && !canBeSigned {
+		if needsUnsigned&bit == 0 && !canBeSigned && !s.isWithheld(tx, key) {
 			// The format may have become the cause since the route was sent unsigned.
 			if s.canBeSigned(key) && s.sentUnsigned.Contains(index) {
 				s.unconvertible.Add(index)
@@ -297,7 +297,7 @@ func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
 		if position == len(b.groups) {
 			b.addGroup(tx, routes, decision, position == firstGroup)
 		}
-		if target := &b.groups[position]; target.canBeSigned && !target.isSigned && tx.DependsOn(routes.path, s.withheldKeys) {
+		if !b.groups[position].isSigned && s.isWithheld(tx, routes.runKey) {
 			s.queue.withheld.Add(route.index)
 			b.addWithdrawal(route.index, route.prefix)
 			continue

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
@@ -20,7 +21,7 @@ func (s *Sender) SetSignedKeys(ids []model.KeyID) { s.replaceKeys(&s.signedKeys,
 // It returns once the advertised routes that this changes are queued.
 func (s *Sender) SetAllowedKeys(ids []model.KeyID) { s.replaceKeys(&s.allowedKeys, ids) }
 
-// SetWithheldKeys names all keys whose valid routes are withdrawn where they would be sent without signatures.
+// SetWithheldKeys names all keys whose valid or downgraded routes are withdrawn where they would be sent without signatures.
 // It returns once the routes that this changes are queued.
 func (s *Sender) SetWithheldKeys(ids []model.KeyID) {
 	keys := rib.NewKeySet(ids)
@@ -31,14 +32,31 @@ func (s *Sender) SetWithheldKeys(ids []model.KeyID) {
 		s.queue.withheld = rib.Set{}
 		scope = tx.GetKeyScope(ids...)
 	})
-	affected := s.pipeline.findPrefixes(scope, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+	var downgraded rib.Set
+	affected := s.pipeline.findPrefixes(scope, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
+		if tx.ReliesOn(route.Path, keys) && isDowngraded(tx, route.Path) {
+			downgraded.Add(index)
+		}
 		return tx.DependsOn(route.Path, keys)
 	})
 	s.changeQueues(func(*rib.ReadTx) {
 		var stripped rib.Set
 		stripped.AddIntersection(affected, &s.sentUnsigned)
 		s.queue.addBulkChanges(&stripped)
+		s.queue.addAdvertisedChanges(&downgraded)
 	})
+}
+
+// isWithheld reports whether SetWithheldKeys forbids sending the routes of a run without signatures.
+func (s *Sender) isWithheld(tx *rib.ReadTx, key runKey) bool {
+	if s.canBeSigned(key) {
+		return tx.DependsOn(key.path, s.withheldKeys)
+	}
+	return key.path != 0 && s.bgpsec[key.family] && tx.ReliesOn(key.path, s.withheldKeys) && isDowngraded(tx, key.path)
+}
+
+func isDowngraded(tx *rib.ReadTx, path rib.PathID) bool {
+	return tx.GetHeader(path).Flags&policy.FlagDowngraded != 0
 }
 
 func (s *Sender) replaceKeys(keys *rib.KeySet, ids []model.KeyID) {

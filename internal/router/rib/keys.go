@@ -201,8 +201,8 @@ func (t *ReadTx) DependsOn(path PathID, keys KeySet) bool {
 	return len(keys) > 0 && slices.ContainsFunc(t.getRecord(path).getHops(), func(hop storedHop) bool { return keys[*t.getHopKey(hop)] })
 }
 
-// reliesOn is DependsOn without the hop that policy.FlagDowngraded ignores.
-func (t *ReadTx) reliesOn(path PathID, keys KeySet) bool {
+// ReliesOn is DependsOn without the hop that policy.FlagDowngraded ignores.
+func (t *ReadTx) ReliesOn(path PathID, keys KeySet) bool {
 	return t.DependsOn(path, keys) &&
 		slices.ContainsFunc(t.getRecord(path).getHops()[t.countIgnoredHops(path):], func(hop storedHop) bool { return keys[*t.getHopKey(hop)] })
 }

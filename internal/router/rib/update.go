@@ -276,7 +276,7 @@ func (t *Tx) DowngradeDependents(index Index, keys KeySet) {
 // That of the selected route is last, so that no other dependent route replaces it.
 func (t *ReadTx) appendDependentSources(sources []*Source, index Index, keys KeySet) []*Source {
 	for _, stored := range slices.Backward(t.getCandidates(index)) {
-		if stored.isSigned() && stored.getState().IsUsable() && t.reliesOn(t.getPath(stored), keys) {
+		if stored.isSigned() && stored.getState().IsUsable() && t.ReliesOn(t.getPath(stored), keys) {
 			sources = append(sources, t.sources[stored.source])
 		}
 	}
