@@ -129,4 +129,13 @@ func TestBrowserShowsFullFederation(t *testing.T) {
 
 	server.Close()
 	page.expectText("#verdict", "out of date: the dashboard's server does not answer")
+
+	nodes = generateFederation()[:2]
+	nodes[1].Router.ASN = 64496 // An additional ASN of member AS64500.
+	additional := httptest.NewServer(NewHandler(&staticSource{nodes: nodes}, true))
+	defer additional.Close()
+	page.runActions(chromedp.Navigate(additional.URL + "/?filter=AS64496"))
+	page.expectText("#routers tr", "AS64496")
+	page.expectCount("#routers tr", 1)
+	page.expectText("#totals", "in 2 networks")
 }

@@ -50,6 +50,7 @@ function buildModel({ time, verdict, nodes, topology, history, ledger, unreporte
     const key = keys.get(`${node.asn}/${node.name}`) ?? keys.get(`${node.router?.asn}/${node.name}`);
     return {
       ...node, key, status: node.router,
+      networkASN: node.router?.asn ?? node.asn, // node.asn is that of the member.
       uniqueName: routersByName.get(node.name).length > 1 ? `AS${node.asn}/${node.name}` : node.name,
       islandIndex: node.router?.bgpsec ? islandIndexes.get(node.router.asn) : undefined,
       signsWithRevokedKey: node.signs_with_revoked_key || key?.revoked_signing_ski && key.revoked_signing_ski === node.router?.signing_ski,
@@ -59,7 +60,7 @@ function buildModel({ time, verdict, nodes, topology, history, ledger, unreporte
   });
   const listedKeys = new Set(routers.map((router) => router.key));
   const unlistedRouters = [...keys.values()].filter((key) => !listedKeys.has(key))
-    .map((key) => ({ asn: key.asn, name: key.router, key, isUnlisted: true }));
+    .map((key) => ({ asn: key.asn, networkASN: key.asn, name: key.router, key, isUnlisted: true }));
   const signers = routers.filter((router) => router.status?.bgpsec);
   return {
     getAge, verdict, nodes, routers, unlistedRouters, signers, topology, history, islandIndexes, ledger, unreportedMembers,

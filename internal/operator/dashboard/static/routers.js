@@ -36,14 +36,15 @@ function createDueTime({ dueAt, due_at: scheduledAt, overdue }) {
 }
 
 function listLabels(router) {
-  return [`as${router.asn}`, `${router.asn}`, `island ${getIslandNumber(router)}`, getState(router), getView(router)?.state,
+  return [...[router.asn, router.networkASN].flatMap((asn) => [`as${asn}`, `${asn}`]),
+    `island ${getIslandNumber(router)}`, getState(router), getView(router)?.state,
     ...listFlags(router), ...router.key?.dueInSeconds < weekSeconds ? ["due", dueLabel] : []];
 }
 
 // Each column is [title, getValue, createCell]. An undefined value is an empty cell.
 const columns = [
   ["Router", (router) => router.name, (name, router) => createElement("button", { click: () => selectRouter(router.uniqueName) }, name)],
-  ["Network", (router) => router.asn, (asn) => `AS${asn}`],
+  ["Network", (router) => router.networkASN, (asn) => `AS${asn}`],
   ["State", getState, (state, router) => [state, ...listFlags(router)].map((label) => createBadge(label))],
   ["Island", getIslandNumber, formatNumber],
   ["Signing key", ({ status, key }) => status ? status.signing_ski : key?.active_ski, createSKI],

@@ -32,7 +32,7 @@ export function renderTotals(model) {
     omission && createElement("small", { class: "warning" }, `incomplete: ${omission}`));
   setContent("totals",
     createTotal("total-routers", "Routers reachable", omissions.routers, describeFraction(countMatches(routers, (router) => router.status),
-      routers.length, ` in ${formatCount(new Set(routers.map((router) => router.asn)).size, "network")}`)),
+      routers.length, ` in ${formatCount(new Set(routers.map((router) => router.networkASN)).size, "network")}`)),
     createTotal("total-sessions", "BGP peers established", omissions.routers,
       describeFraction(sumValues(routers, (router) => router.established_count),
         sumValues(routers, (router) => router.status?.peer_count))),
