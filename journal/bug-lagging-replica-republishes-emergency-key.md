@@ -18,3 +18,6 @@ restored. A restored point and the revocation of such a key are one command, so 
 `TestRestoredPointWithholdsAKeyThatItsReplicaHasRevoked` fails without that, and the lab's script passes.
 
 **Cost.** Standard validators need the SLURM file for these keys.
+
+**What remains.** Caches of v0.2.0 and 8d20c4c ignore that list, so the key is valid behind them until its CA publishes; see
+[the script](../knownissues/scripts/previous-release-cache-restores-revoked-key). A v0.2.0 cache follows only signed RPKI objects, which no replica can change.
