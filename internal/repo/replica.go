@@ -43,6 +43,9 @@ type replicaView struct {
 
 // replica connects a consensus.Node to the disk, the peers and the replicated state.
 type replica struct {
+	// isReplacing is true from before checkConcurrentReplacements until the replacement's request ends.
+	isReplacing atomic.Bool
+
 	process         *daemon.Daemon
 	id              uint64
 	cycle           model.Cycle

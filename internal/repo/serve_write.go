@@ -139,8 +139,13 @@ func (s *writeServer) replaceReplica(request *http.Request, replacement api.Repl
 		if err := errors.Join(identity.ValidateName(replacement.NewName), current.checkReplacement(replacement)); err != nil {
 			return nil, httpapi.Errorf(http.StatusBadRequest, "%w", err)
 		}
+		s.replica.isReplacing.Store(true)
+		if err := s.replica.checkConcurrentReplacements(request.Context(), current, replacement.OldName); err != nil {
+			return nil, err
+		}
 		err := s.replica.checkRemainingQuorum(request.Context(), current.ReplicaNames, replacement.OldName)
 		return &command{Replacement: &replacement}, err
 	})
+	s.replica.isReplacing.Store(false)
 	return s.replica.getStatus(), err
 }

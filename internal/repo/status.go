@@ -39,8 +39,10 @@ func describeReplica(content *state, status consensus.Status) api.RepoStatus {
 }
 
 func (r *replica) getStatus() api.RepoStatus {
+	isReplacing := r.isReplacing.Load() // If a replacement has just cleared it, the later view has the new name.
 	view := r.view.Load()
 	status := describeReplica(view.state, view.status)
+	status.IsReplacing = isReplacing
 	status.Name = r.transport.getReplica(r.id).Name
 	status.Leader = r.transport.getReplica(view.leaderID).Name
 	if !hasLeader(view) {

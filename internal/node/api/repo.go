@@ -65,6 +65,8 @@ type RepoStatus struct {
 	Reason string `json:"reason,omitempty"`
 	// NeedsRecovery is true if only "repo recover" can restore service.
 	NeedsRecovery bool `json:"needs_recovery,omitempty"`
+	// IsReplacing is true while the replica handles a "repo replace".
+	IsReplacing bool `json:"is_replacing,omitempty"`
 	// Leader is the leader's name, or empty if the replica knows none.
 	Leader   string   `json:"leader"`
 	Replicas []string `json:"replicas"`
