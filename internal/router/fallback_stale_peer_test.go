@@ -129,7 +129,8 @@ func TestStaleRouterWithdrawsDowngradedRoutesWithAnEarlierHopUnderAMissingKey(t 
 	upstream.announceRoutes(1, 2, h.upstreamKey)
 	downstream.waitForRoutes(2, nil)
 
-	downstream.send(fallback.AppendMissingKeys(nil, nil, fallback.MergeKeys([]model.KeyID{h.originKey.getID()}, []model.KeyID{h.upstreamKey.getID()})))
+	missingKeys := fallback.MergeKeys([]model.KeyID{h.originKey.getID()}, []model.KeyID{h.upstreamKey.getID()})
+	downstream.send(fallback.AppendMissingKeys(nil, nil, missingKeys))
 	downstream.waitForRoutes(1, nil)
 	assert.Empty(t, downstream.getRoute(0).message)
 	upstream.announceRoutes(0, 1, newKey, h.upstreamKey)

@@ -108,7 +108,8 @@ func TestComparisonAfterOnlyAnAddressRemovalCountsNoRepair(t *testing.T) {
 	require.NoError(t, err)
 	defer kernel.close()
 	for expectedCount := range uint64(2) {
-		monitor := &Monitor{table: h.table, network: h.network, ownRoutesChanged: make(chan struct{}, 1), ownRoutesFlushed: make(chan struct{}, 1)}
+		monitor := &Monitor{table: h.table, network: h.network,
+			ownRoutesChanged: make(chan struct{}, 1), ownRoutesFlushed: make(chan struct{}, 1)}
 		monitor.ownRoutesFlushed <- struct{}{}
 		if expectedCount > 0 {
 			monitor.ownRoutesChanged <- struct{}{}
