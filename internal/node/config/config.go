@@ -22,15 +22,24 @@ const MaxFileBytes = 64 << 20
 // that the file omits keep their values, so callers may preset defaults. Load
 // refuses unknown keys and the values that checkValue names, resolves every Path, and then
 // calls target's Validate() error method if it has one; see AtKey. Every error is an InputError.
-func Load(path string, target any) error {
+func Load(path string, target any) error { return loadFile(path, target, true) }
+
+// LoadSubset is Load for a target that declares only some keys of the file. It ignores the others.
+func LoadSubset(path string, target any) error { return loadFile(path, target, false) }
+
+func loadFile(path string, target any, isStrict bool) error {
 	text, err := ReadText(path, MaxFileBytes)
 	if err != nil {
 		return err
 	}
-	if err := checkStructure(path, text, reflect.TypeOf(target)); err != nil {
+	decoder, schema := toml.NewDecoder(bytes.NewReader(text)).EnableUnmarshalerInterface(), reflect.TypeFor[any]()
+	if isStrict {
+		decoder, schema = decoder.DisallowUnknownFields(), reflect.TypeOf(target)
+	}
+	if err := checkStructure(path, text, schema); err != nil {
 		return err
 	}
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().EnableUnmarshalerInterface().Decode(target); err != nil {
+	if err := decoder.Decode(target); err != nil {
 		return convertDecodeError(path, err)
 	}
 	directory, err := filepath.Abs(filepath.Dir(path))

@@ -45,3 +45,54 @@ has_output as64500.pem certify_member --prefix 192.0.2.0/24
 has_exit_code 2 certify_member --prefix 192.0.2.0/24
 `)
 }
+
+func TestRepeatedCertifyPrintsTheWarnings(t *testing.T) {
+	startOfflineFederation(t).Run(`
+pathseal member request as64501 --asn 64501 --output other-request.json
+certify_other() { pathseal federation certify federation other-request.json --asn 64501 --prefix 198.51.100.0/25 --output other.json; }
+certify_other
+has_output 'overlaps the addresses of AS64500' certify_other
+`)
+}
+
+func TestEnrolmentAfterRevocationCanBeRepeatedWithoutItsTLSRecord(t *testing.T) {
+	startOfflineFederation(t).Run(`
+has_output 'not confirmed' pathseal federation revoke federation --asn 64500 --wait 1ms
+pathseal member request new --asn 64500 --output request.json
+cp federation/tls-authority.json saved.json
+certify_member
+cp saved.json federation/tls-authority.json
+certify_member
+pathseal member install new response.json
+`)
+}
+
+func TestInvalidConfigDoesNotRedirectFederationCommands(t *testing.T) {
+	startOfflineFederation(t).Run(`
+mkdir federation/certified
+write_config() { printf '%s\n' 'trust_anchor = true' 'key_file = "rpki-key.pem"' "$@" > federation/ca.toml; }
+write_config 'members_directory = "certified"' 'log_levle = "debug"' '[tls]' 'unknown = 1'
+certify_member
+test -f federation/certified/as64500.pem
+for line in 'members_directroy = "certified"' 'members_directory = "certified'; do
+  write_config "$line"
+  has_exit_code 2 certify_member --replace
+  has_output 'cannot determine members_directory: .*ca.toml' certify_member --replace
+done
+has_output 'warning: cannot determine members_directory' pathseal federation revoke federation --asn 64500 --wait 1ms
+test -f federation/members/as64500.revoking
+`)
+}
+
+func TestRepoInitReadsTheConfiguredMembersDirectory(t *testing.T) {
+	startOfflineFederation(t).Run(`
+mkdir federation/certified
+printf '%s\n' 'trust_anchor = true' 'key_file = "rpki-key.pem"' 'members_directory = "certified"' > federation/ca.toml
+printf '%s\n' 'data_directory = "data"' 'api_listen = "127.0.0.1:8443"' 'replica = [{ name = "repo1", address = "127.0.0.1:8443" }]' \
+  'tls = { ca_file = "ca.pem", cert_file = "cert.pem", key_file = "key.pem" }' > repo.toml
+init_repository() { pathseal repo init --config repo.toml --trust-anchor federation/rpki-cert.pem; }
+init_repository
+echo invalid > federation/certified/anchor-successions.json # A failed call also reports the error of this file.
+has_output certified/anchor-successions.json init_repository
+`)
+}

@@ -125,11 +125,11 @@ func newFederationCertifyCommand() *cobra.Command {
 				Prefixes: replace && !command.Flags().Changed("prefix") && prefixPath == "",
 				ASNs:     replace && !command.Flags().Changed("additional-asn"),
 			}
-			if isMember, err := federation.IsMember(asn); err != nil {
+			isMember, err := federation.IsMember(asn)
+			if err != nil {
 				return err
-			} else if isMember && !replace {
-				return federation.RepeatCertification(requestPath, responsePath, asn, prefixes, additionalASNs)
-			} else if isMember {
+			}
+			if isMember && replace {
 				heldPrefixes, heldASNs := federation.GetResources(asn)
 				if kept.Prefixes {
 					prefixes = heldPrefixes
@@ -140,7 +140,12 @@ func newFederationCertifyCommand() *cobra.Command {
 				}
 			}
 			warnings := federation.ReviewResources(asn, prefixes, additionalASNs)
-			if err := federation.ReplaceMember(requestPath, responsePath, asn, prefixes, additionalASNs, kept); err != nil {
+			if isMember && !replace {
+				err = federation.RepeatCertification(requestPath, responsePath, asn, prefixes, additionalASNs)
+			} else {
+				err = federation.ReplaceMember(requestPath, responsePath, asn, prefixes, additionalASNs, kept)
+			}
+			if err != nil {
 				return err
 			}
 			printWarnings(command, warnings...)
@@ -193,26 +198,36 @@ func newFederationRevokeCommand() *cobra.Command {
 	var asn uint32
 	var timeout time.Duration
 	var isDryRun bool
-	command := newFederationSubcommand("revoke DIR --asn ASN", "Permanently revoke a member's CA, router keys and TLS credentials", 1,
-		func(command *cobra.Command, federation *enrolment.Federation, arguments []string) error {
-			if err := printRevocationImpact(command, federation, asn, isDryRun); err != nil || isDryRun {
-				return err
-			}
-			if err := federation.RevokeMember(command.Context(), asn); err != nil {
-				return err
-			}
-			startedAt := time.Now()
-			ctx, cancel := context.WithTimeout(command.Context(), timeout)
-			defer cancel()
-			if !federation.WaitForRevocation(ctx, asn) {
-				return fmt.Errorf("the revocation of AS%d is recorded but not confirmed after %s: "+
-					"it takes effect once the trust anchor runs on %s and reaches the repository; "+
-					"if the TLS root has been replaced, copy the current %s there and repeat the command",
-					asn, min(timeout, time.Since(startedAt).Round(time.Millisecond)), arguments[0], identity.AuthorityFileName)
-			}
-			return printMessage(command,
-				"Revoked AS%d. The repository has acknowledged the revocation of its certificates and TLS credentials.", asn)
-		})
+	command := &cobra.Command{
+		Use: "revoke DIR --asn ASN", Short: "Permanently revoke a member's CA, router keys and TLS credentials", Args: cobra.ExactArgs(1),
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		federation, err := enrolment.OpenFederation(arguments[0])
+		// An invalid file must not stop a revocation, whose confirmation shows whether the trust anchor has read it.
+		if errors.Is(err, enrolment.ErrUnknownMembersDirectory) {
+			printWarnings(command, fmt.Sprintf("%v; if it is not %s, correct the file and repeat the command",
+				err, filepath.Join(arguments[0], ca.MembersDirectoryName)))
+		} else if err != nil {
+			return err
+		}
+		if err := printRevocationImpact(command, federation, asn, isDryRun); err != nil || isDryRun {
+			return err
+		}
+		if err := federation.RevokeMember(command.Context(), asn); err != nil {
+			return err
+		}
+		startedAt := time.Now()
+		ctx, cancel := context.WithTimeout(command.Context(), timeout)
+		defer cancel()
+		if !federation.WaitForRevocation(ctx, asn) {
+			return fmt.Errorf("the revocation of AS%d is recorded but not confirmed after %s: "+
+				"it takes effect once the trust anchor runs on %s and reaches the repository; "+
+				"if the TLS root has been replaced, copy the current %s there and repeat the command",
+				asn, min(timeout, time.Since(startedAt).Round(time.Millisecond)), arguments[0], identity.AuthorityFileName)
+		}
+		return printMessage(command,
+			"Revoked AS%d. The repository has acknowledged the revocation of its certificates and TLS credentials.", asn)
+	}
 	addASNFlag(command, &asn)
 	addAcknowledgementFlag(command, &timeout)
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the routers, keys and prefixes that the revocation affects")

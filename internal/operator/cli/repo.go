@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/anchor"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/operator/enrolment"
 	"pathseal.example/pathseal/internal/operator/fleet"
 	"pathseal.example/pathseal/internal/repo"
 	"pathseal.example/pathseal/internal/rpki"
@@ -61,9 +61,10 @@ func newRepoInitCommand() *cobra.Command {
 				return config.NewFileError(trustAnchorPath, errors.New("expected a certificate in PEM"))
 			}
 			options := repo.InitOptions{ReplicaNames: settings.ListReplicaNames(), TrustAnchor: block.Bytes, Epoch: repo.NewEpoch()}
-			options.Successions, err = anchor.LoadSuccessions(filepath.Join(filepath.Dir(trustAnchorPath), ca.MembersDirectoryName))
+			membersDirectory, configErr := enrolment.FindMembersDirectory(filepath.Dir(trustAnchorPath))
+			options.Successions, err = anchor.LoadSuccessions(membersDirectory)
 			if initErr := repo.Init(options, settings.DataDirectory.String()); initErr != nil {
-				return errors.Join(initErr, err) // The trust anchor's first key needs no successions.
+				return errors.Join(initErr, configErr, err) // The trust anchor's first key needs no successions.
 			}
 			return nil
 		})

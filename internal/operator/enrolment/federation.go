@@ -1,6 +1,7 @@
 package enrolment
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,10 +72,12 @@ type Federation struct {
 }
 
 // OpenFederation opens a directory that CreateFederation made.
+// With ErrUnknownMembersDirectory, the result is valid and uses the default members directory.
 func OpenFederation(directory string) (*Federation, error) {
+	membersDirectory, configErr := FindMembersDirectory(directory)
 	trustAnchor, err := anchor.LoadTrustAnchor(filepath.Join(directory, ca.KeyFileName),
-		filepath.Join(directory, ca.CertificateFileName), findMembersDirectory(directory))
-	return &Federation{directory: directory, anchor: trustAnchor}, err
+		filepath.Join(directory, ca.CertificateFileName), membersDirectory)
+	return &Federation{directory: directory, anchor: trustAnchor}, cmp.Or(err, configErr)
 }
 
 // updateRoot is updateAuthority for a root that also knows the members' keys that other hosts have certified.
@@ -184,7 +187,7 @@ func (f *Federation) answerRequest(
 		if isRevoked {
 			return config.InputErrorf("%s has revoked keys: AS%d must enrol from a new directory", requestPath, asn)
 		}
-		rpkiPEM, err := issueRPKI([]byte(request.RPKI), isKnown, root.HasMemberRecord(asn))
+		rpkiPEM, err := issueRPKI([]byte(request.RPKI), isKnown, root.HasUnrevokedMemberRecord(asn))
 		if err != nil {
 			return err
 		}

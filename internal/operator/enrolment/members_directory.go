@@ -1,6 +1,8 @@
 package enrolment
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -8,14 +10,27 @@ import (
 	"pathseal.example/pathseal/internal/node/config"
 )
 
-// findMembersDirectory returns the members_directory of the federation in directory.
-func findMembersDirectory(directory string) string {
-	// An invalid file must not stop a revocation, whose confirmation shows whether the trust anchor has read it.
-	settings, err := ca.LoadConfig(filepath.Join(directory, configBackupName))
-	if err == nil && settings.TrustAnchor && isSamePath(filepath.Dir(settings.KeyFile.String()), directory) {
-		return settings.MembersDirectory.String()
+// ErrUnknownMembersDirectory means that a federation's ca.toml is too damaged to name its members_directory.
+var ErrUnknownMembersDirectory = errors.New("cannot determine members_directory")
+
+// FindMembersDirectory returns the members_directory of the federation in directory.
+// With ErrUnknownMembersDirectory, its only error, it returns the default.
+func FindMembersDirectory(directory string) (string, error) {
+	var settings struct {
+		TrustAnchor      bool        `toml:"trust_anchor"`
+		KeyFile          config.Path `toml:"key_file"`
+		MembersDirectory config.Path `toml:"members_directory"`
 	}
-	return filepath.Join(directory, ca.MembersDirectoryName)
+	configPath, defaultDirectory := filepath.Join(directory, configBackupName), filepath.Join(directory, ca.MembersDirectoryName)
+	if config.LoadSubset(configPath, &settings) == nil && settings.TrustAnchor && settings.MembersDirectory != "" &&
+		isSamePath(filepath.Dir(settings.KeyFile.String()), directory) {
+		return settings.MembersDirectory.String(), nil
+	}
+	// Only a valid file is known to configure another CA: in an invalid one, one of those keys may be misspelled.
+	if _, err := ca.LoadConfig(configPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return defaultDirectory, fmt.Errorf("%w: %w", ErrUnknownMembersDirectory, err)
+	}
+	return defaultDirectory, nil
 }
 
 // CheckMembersDirectory returns an error if settings are of a trust anchor that would not read what a Federation writes.
@@ -24,9 +39,10 @@ func CheckMembersDirectory(settings *ca.Config) error {
 		return nil
 	}
 	directory := filepath.Dir(settings.KeyFile.String())
-	configured, expected := settings.MembersDirectory.String(), findMembersDirectory(directory)
-	if isSamePath(configured, expected) {
-		return nil
+	configured := settings.MembersDirectory.String()
+	expected, err := FindMembersDirectory(directory)
+	if err != nil || isSamePath(configured, expected) {
+		return err
 	}
 	return config.InputErrorf("members_directory is %s, but the 'federation' commands write to %s: use that, or set it in %s",
 		configured, expected, filepath.Join(directory, configBackupName))
