@@ -7,4 +7,6 @@ A model tester saw 44 of 502 read commands fail during 40 takeovers.
 whole lease would stall the dashboard.
 - Not covered: members' CAs that are read by address with the federation's credentials.
 - Test: `TestReadsAndUpdatesReachTheSuccessor`.
+- Remainder, fixed later: on loaded cores, 2 of 214 `ca status` commands failed with a broken pipe and a closed idle connection. Any transport error but
+a timeout is now repeated (`TestQueryIsRepeatedAfterAnyTransportErrorButATimeout`).
 - Cost: with a CA down, a read can fail up to 2 s later.

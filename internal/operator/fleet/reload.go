@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/url"
 	"syscall"
 	"time"
 
@@ -32,7 +33,9 @@ func QueryWithRetry[T any](
 ) ([]T, error) {
 	results, err := Query(ctx, f, include, fetch)
 	isDisconnected := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
-	if !isDisconnected {
+	// net/http exports no error for some ways in which a connection closes.
+	requestErr, isRequestErr := errors.AsType[*url.Error](err)
+	if !isDisconnected && (!isRequestErr || requestErr.Timeout()) {
 		return results, err
 	}
 	hasWaited := clock.Sleep(ctx, roleChangeDelay)

@@ -1,8 +1,11 @@
 package fleet
 
 import (
+	"errors"
 	"net/http"
+	"net/url"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -40,4 +43,21 @@ func TestReloadIsRepeatedOnceAfterAClosedConnection(t *testing.T) {
 	nodes, err = daemons.ReloadConfigs(t.Context(), IsMemberCA)
 	require.ErrorContains(t, err, "no answer from")
 	require.Empty(t, nodes)
+}
+
+func TestQueryIsRepeatedAfterAnyTransportErrorButATimeout(t *testing.T) {
+	t.Parallel()
+	federation := identitytest.NewFederation(t)
+	address := serveCA(t, federation.IssueCredentials(64500, identity.RoleCA, "first"), func(*httpapi.Mux) {})
+	daemons := testutil.Must(OpenServers([]string{address}, federation.IssueCredentials(64500, identity.RoleOperator, "anna"), time.Minute))
+	defer daemons.Close()
+	for cause, expectedCount := range map[error]int{syscall.EPIPE: 2, errors.New("closed idle connection"): 2, syscall.ETIMEDOUT: 1} {
+		attemptCount := 0
+		_, err := QueryWithRetry(t.Context(), daemons, IsMemberCA, func(*Endpoint) ([]int, error) {
+			attemptCount++
+			return nil, describeTransportError(address, &url.Error{Err: cause})
+		})
+		require.ErrorIs(t, err, cause)
+		require.Equal(t, expectedCount, attemptCount, "%v", cause)
+	}
 }
