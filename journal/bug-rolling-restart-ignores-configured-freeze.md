@@ -1,12 +1,13 @@
-# Bug 336: a rolling restart ignored a configured freeze
+# Open bug 336: a rolling restart ignores a configured freeze
 
-A model tester found it in the fix of bug 269. After any earlier `schedule resume`, a new `freeze = true` needed a reload if a standby took over.
+A model tester found it in the fix of bug 269.
+After any earlier `schedule resume`, a new `freeze = true` needs a reload if a standby takes over; `freeze_differs` says so.
 
-**Cause.** Only a reload counted as a new decision. For the same reason, a rolling restart without the setting lifted no freeze.
+**Cause.** `isConfiguredFreezeOutdated` accepts only a reload as a new decision.
 
-**Fix.** A setting dates from the start or reload that first loaded its value on that host, and a takeover applies it if that follows
-the ledger's decision. The first load in a data directory dates nothing, so a restored file still undoes nothing.
+**Failed attempt.** The CA saved when it had first loaded each value, and a takeover applied the value if that followed the ledger's decision.
+The script passed, but a load does not date an edit: in [bug 416](bug-late-standby-start-lifts-later-freeze.md) a standby's start lifted a
+later freeze. That raises no alarm and ends a freeze that was in effect, so the attempt was undone and this bug given up. A file's
+modification time would not date one setting either: a copy or any other edit changes it.
 
-**Test.** `TestSuccessorAppliesAFreezeSettingThatChangedAtItsStart`.
-
-**Cost.** The file `config-changes.json`, with an alarm. An edit counts from its load, however long before that it was made.
+The expected-failure test is [its script](../knownissues/scripts/rolling-restart-ignores-configured-freeze).

@@ -6,9 +6,9 @@ there until a reload. If the former host was silent, each call to it delayed a d
 **Cause.** One goroutine tried both addresses, and changed between them only after a failure.
 
 **Fix.** While the recorded address is in use, another goroutine probes the configured one. Its first answer cancels any call to the
-recorded address, and ends the fallback.
+recorded address, and ends the fallback until [the next failure](bug-former-host-boot-ends-address-fallback.md).
 
-**Tests.** `TestSuccessorReturnsToTheConfiguredAddressOnceItAnswers`, `TestSilentRecordedAddressDelaysNoCallToTheConfiguredOne`.
+**Tests.** `TestSuccessorUsesTheConfiguredAddressWhileItAnswers`, `TestSilentRecordedAddressDelaysNoCallToTheConfiguredOne`.
 
 **Cost.** One probe per second and moved router. Of two running hosts with the router's credentials, the CA uses the configured one, even if
 its file is outdated. A silent configured address delays the first call after a takeover by one timeout.

@@ -13,7 +13,9 @@ hosts may rightly use different addresses.
 
 **Cost.** The alarm `router_address_differs`. [Bug 341](bug-takeover-stays-at-replaced-router-host.md) replaced the alternation with a probe.
 
-**The router's kind.** An outdated `external = true` had the same effect. A successor now keeps the recorded `external` and `standard_rtr`
-until a reload or restart, with the alarm `router_kind_differs`, unless its host has [loaded a later change](bug-rolling-restart-ignores-configured-freeze.md).
-Always keeping them would ignore a rolling restart. The record has the time of their last change. A router that stays external this way has
-no commands, because the record must not choose what a CA executes. The test is `TestSuccessorUsesTheLaterKindOfARouter`.
+**Open, given up.** `external` and `standard_rtr` follow the file. In [the script](../knownissues/scripts/takeover-treats-router-as-external),
+an outdated `external = true` makes an emergency revoke the key and deliver no other, with the alarm `operator_action_needed`.
+
+**Failed attempt.** A successor kept the recorded values, unless its host had loaded a later change; always keeping them would ignore a rolling
+restart. The script passed, but bugs [412](bug-router-kind-change-loses-recovered-roa.md) and [415](bug-upgrade-ignores-router-kind-change.md)
+followed. They occur with correct files on both hosts, whereas this bug needs an outdated one, so the attempt was undone.

@@ -109,7 +109,7 @@ func (n *Node) runStandby(ctx context.Context) error {
 	})
 	n.wasStandby = true
 	tasks := []func(context.Context) error{
-		n.compareWithActive, n.followLedger, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations, n.saveConfigChanges,
+		n.compareWithActive, n.followLedger, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations,
 	}
 	if n.role.RunStandby != nil {
 		tasks = append(tasks, func(ctx context.Context) error { return n.role.RunStandby(ctx, n) })

@@ -15,7 +15,6 @@ type LoadedConfig struct {
 	ReloadAdditions map[string]uint64
 	// ReloadFreezePosition is the ledger's position when a reload of this process last changed Freeze.
 	ReloadFreezePosition uint64
-	Changes              ConfigChanges
 }
 
 // RouterRemoval ends an enrolment that began before Time. The absence of a [[router]] table does not,

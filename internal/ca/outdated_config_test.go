@@ -1,7 +1,6 @@
 package ca_test
 
 import (
-	"bytes"
 	"net"
 	"net/netip"
 	"os"
@@ -124,98 +123,52 @@ func TestReplacementInOutdatedDirectoryKeepsThePublishedList(t *testing.T) {
 	}
 }
 
-// runOnOtherHost calls decide while a CA with an empty data directory is active, and then restores the stopped member's directory.
-func (f *fixture) runOnOtherHost(decide func()) {
+func TestSuccessorKeepsAFreezeThatFollowsItsUnloadedEdit(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	setFreeze := func(isFrozen bool) {
+		f.memberSettings.Freeze = isFrozen
+		require.NoError(t, f.reloadMember())
+		f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its ledger entries follow that of the reload.
+	}
+	setFreeze(true)
 	firstHost := f.member.copyStoppedDisk()
 	f.member.replaceDisk("")
 	f.member.startDaemon()
 	f.waitUntilIdle()
-	decide()
-	f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its record and ledger entries follow those of decide.
+	setFreeze(false)
+	setFreeze(true)
 	f.member.replaceDisk(firstHost)
+	f.memberSettings.Freeze = false
+	f.member.startDaemon()
+	f.waitUntilIdle()
+	require.True(t, queryMember[api.Freeze](f, api.PathFreeze).Frozen)
 }
 
-func TestSuccessorAppliesAFreezeSettingThatChangedAtItsStart(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct{ before, other, after, expected bool }{
-		"added": {after: true, expected: true}, "removed": {before: true, other: true}, "outdated": {before: true, after: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, 1, nil)
-			for _, isFrozen := range []bool{true, false} {
-				require.NoError(t, f.postRequest(api.PathFreeze, api.Freeze{Frozen: isFrozen}, nil))
-			}
-			f.memberSettings.Freeze = test.before
-			require.NoError(t, f.reloadMember())
-			f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its ledger entries follow that of the freeze.
-			f.runOnOtherHost(func() {
-				f.memberSettings.Freeze = false
-				require.NoError(t, f.reloadMember())
-				f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its ledger entries follow the end of the freeze.
-				f.memberSettings.Freeze = test.other
-				require.NoError(t, f.reloadMember())
-			})
-			f.memberSettings.Freeze = test.after
-			f.member.startDaemon()
-			f.waitUntilIdle()
-			require.Equal(t, test.expected, queryMember[api.Freeze](f, api.PathFreeze).Frozen)
-		})
-	}
+func TestSuccessorUsesTheConfiguredKindOfARouter(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its record has the enrolment.
+	f.member.replaceDisk("")
+	f.memberSettings.Routers[0] = ca.RouterConfig{Name: "r1", External: true}
+	f.member.startDaemon()
+	f.waitUntil("the CA has recovered", func() bool { return len(queryMember[[]api.Key](f, api.PathKeys)) > 0 })
+	require.True(t, queryMember[[]api.RolloverStatus](f, api.PathRollovers)[0].External)
 }
 
-func TestSuccessorUsesTheLaterKindOfARouter(t *testing.T) {
-	t.Parallel()
-	for name, isOutdated := range map[string]bool{"outdated": true, "changed at the start": false} {
-		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, 1, nil)
-			native, external := f.memberSettings.Routers[0], ca.RouterConfig{Name: "r1", External: true}
-			reloadRouter := func(settings ca.RouterConfig) {
-				f.memberSettings.Routers[0] = settings
-				f.waitUntil("the reload succeeds", func() bool { return f.reloadMember() == nil })
-			}
-			if !isOutdated {
-				f.runOnOtherHost(func() {})
-				f.memberSettings.Routers[0] = external
-				f.member.startDaemon()
-				f.waitUntil("the CA has recovered", func() bool { return len(queryMember[[]api.Key](f, api.PathKeys)) > 0 })
-				require.True(t, queryMember[[]api.RolloverStatus](f, api.PathRollovers)[0].External)
-				return
-			}
-			reloadRouter(external)
-			changesPath := filepath.Join(f.member.getDataDirectory(), "config-changes.json")
-			f.waitUntil("the change is saved", func() bool {
-				content, _ := os.ReadFile(changesPath)
-				return bytes.Contains(content, []byte("external"))
-			})
-			outdatedHost := f.member.copyStoppedDisk()
-			f.member.replaceDisk("")
-			f.member.startDaemon()
-			f.waitUntil("the CA has recovered", func() bool { return len(queryMember[[]api.Key](f, api.PathKeys)) > 0 })
-			reloadRouter(native)
-			f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its record follows that of the reload.
-			f.memberSettings.Routers[0] = external
-			for _, disk := range []string{outdatedHost, ""} {
-				f.member.replaceDisk(disk)
-				f.member.startDaemon()
-				f.waitForAlarm("router_kind_differs")
-				rollover := f.runRollover(api.RolloverRequest{}, api.PhaseDone)
-				require.Equal(t, rollover.NewSKI, f.fabric.getStatus("r1").SigningSKI)
-			}
-		})
-	}
-}
-
-func TestSuccessorReturnsToTheConfiguredAddressOnceItAnswers(t *testing.T) {
+func TestSuccessorUsesTheConfiguredAddressWhileItAnswers(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	f.memberSettings.Routers[0].Address = f.allocateAddress()
 	f.member.replaceDisk("")
 	f.member.startDaemon()
 	alarm := f.waitForAlarm("router_address_differs")
-	f.fabric.serveRouter(f.memberSettings.Routers[0])
+	stopServer := f.fabric.serveRouter(f.memberSettings.Routers[0])
 	f.waitUntil("the alarm has cleared", func() bool {
 		return !slices.ContainsFunc(queryMember[daemon.Health](f, daemon.HealthPath).Alarms,
 			func(raised daemon.Alarm) bool { return raised.Code == alarm.Code })
 	})
+	stopServer()
+	f.waitForAlarm(alarm.Code)
+	rollover := f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone)
+	require.Equal(t, rollover.NewSKI, f.fabric.getStatus("r1").SigningSKI)
 }
 
 func TestSilentRecordedAddressDelaysNoCallToTheConfiguredOne(t *testing.T) {

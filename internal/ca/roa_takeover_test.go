@@ -29,6 +29,10 @@ func (p *testProcess) copyStoppedDisk() string {
 // recoverWithoutLastHolder loses a published ROA of testPrefix, and starts the CA with successorROAs and without its disk,
 // which it returns.
 func (f *fixture) recoverWithoutLastHolder(successorROAs ...ca.ROAConfig) (lastHolder string) {
+	return f.recoverWithSuccessorDisk("", successorROAs...)
+}
+
+func (f *fixture) recoverWithSuccessorDisk(successorDisk string, successorROAs ...ca.ROAConfig) (lastHolder string) {
 	t := f.t
 	earlierReplica := f.replica.copyStoppedDisk()
 	f.replica.startDaemon()
@@ -44,7 +48,7 @@ func (f *fixture) recoverWithoutLastHolder(successorROAs ...ca.ROAConfig) (lastH
 	f.replica.replaceDisk(earlierReplica)
 	require.NoError(t, repo.Recover(testutil.Must(repo.LoadConfig(f.replica.configPath)), nil))
 	f.replica.startDaemon()
-	f.member.replaceDisk("")
+	f.member.replaceDisk(successorDisk)
 	f.memberSettings.ROAs = successorROAs
 	f.member.startDaemon()
 	if len(successorROAs) > 0 {
@@ -133,25 +137,45 @@ func TestCAThatTakesTheLeaseBackIgnoresAnUnchangedReloadAndRestart(t *testing.T)
 }
 
 func TestCAThatTakesTheLeaseBackKeepsALaterChangeToTheRecoveredROAs(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	lastHolder := f.recoverWithoutLastHolder(ca.ROAConfig{Prefix: testPrefix})
+	f.memberSettings.ROAs = nil
+	require.NoError(t, f.reloadMember())
+	f.waitUntilIdle()
+	f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its record follows that of the change.
+	f.member.replaceDisk(lastHolder)
+	f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}}
+	f.member.startDaemon()
+	f.waitForAlarm("config_differs")
+	require.False(t, hasROAFor(f.fabric.validateMirror(), testPrefix))
+}
+
+func TestCAThatTakesTheLeaseBackIgnoresAnEditLoadedAtAStart(t *testing.T) {
 	t.Parallel()
-	for name, isRestarted := range map[string]bool{"reload": false, "restart": true} {
+	for name, isROAEdit := range map[string]bool{"roa": true, "standard_rtr": false} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, 1, nil)
-			lastHolder := f.recoverWithoutLastHolder(ca.ROAConfig{Prefix: testPrefix})
-			f.memberSettings.ROAs = nil
-			if isRestarted {
-				f.member.stopDaemon()
-				f.member.startDaemon()
-			} else {
+			if isROAEdit {
+				f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: specificPrefix}}
 				require.NoError(t, f.reloadMember())
+				f.waitForROA(specificPrefix)
 			}
+			successorDisk := f.member.copyStoppedDisk()
+			f.memberSettings.ROAs = nil
+			f.member.startDaemon()
 			f.waitUntilIdle()
-			f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its record follows that of the change.
+			f.waitUntil("the point has no ROA", func() bool { return !hasROAFor(f.fabric.validateMirror(), specificPrefix) })
+			f.member.replaceDisk("")
+			f.member.startDaemon()
+			f.waitUntilIdle()
+			f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its publications make successorDisk outdated.
+			f.memberSettings.Routers[0].StandardRTR = !isROAEdit
+			lastHolder := f.recoverWithSuccessorDisk(successorDisk)
+			f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its record follows that of the takeover.
 			f.member.replaceDisk(lastHolder)
 			f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}}
 			f.member.startDaemon()
-			f.waitForAlarm("config_differs")
-			require.False(t, hasROAFor(f.fabric.validateMirror(), testPrefix))
+			f.waitForROA(testPrefix)
 		})
 	}
 }

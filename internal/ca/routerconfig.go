@@ -33,15 +33,6 @@ type RouterConfig struct {
 	StopCommand    config.Path `toml:"stop_command,omitempty"`
 }
 
-// RouterKind holds the settings that decide how a router gets its keys, and whether it reports.
-type RouterKind struct {
-	External    bool `json:"external,omitempty"`
-	StandardRTR bool `json:"standard_rtr,omitempty"`
-}
-
-// GetKind returns the router's kind.
-func (r RouterConfig) GetKind() RouterKind { return RouterKind{r.External, r.StandardRTR} }
-
 // IsReporting reports whether the router sends the reports that rollover gates wait for.
 func (r RouterConfig) IsReporting() bool { return !r.StandardRTR && !r.External }
 

@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/ca/follower"
 	"pathseal.example/pathseal/internal/ca/lease"
 	"pathseal.example/pathseal/internal/ca/publisher"
@@ -60,9 +59,6 @@ type Node struct {
 	keyRollover   *keyRollover
 	leaseFile     *StateFile[lease.State]
 	isUncertified atomic.Bool
-	changesFile   *StateFile[ConfigChanges]
-	// reloaded wakes saveConfigChanges.
-	reloaded chan struct{}
 }
 
 // loadedFiles is the configuration file with the files that it names. It is immutable.
@@ -131,7 +127,7 @@ func (n *Node) runRole(ctx context.Context) (err error) {
 	n.Repository = publication.NewClient(credentials, n.Settings.Repository, cycle)
 	defer n.Repository.Close()
 	n.Ledger.SetRepository(n.Repository)
-	if err := errors.Join(n.openConfigChanges(), n.openLease(), n.openPublisher()); err != nil {
+	if err := errors.Join(n.openLease(), n.openPublisher()); err != nil {
 		return err
 	}
 	n.openKeyRollover()
@@ -187,7 +183,7 @@ func (n *Node) RunTasks(ctx context.Context, recoverOwner publisher.RecoverFunc,
 		return err
 	}
 	runPublisher := func(ctx context.Context) error { return n.Publisher.Run(ctx, n.Lease.WaitForLease, recoverAndConfirm) }
-	tasks = append(tasks, n.followLedger, n.watchExpiry, n.saveConfigChanges)
+	tasks = append(tasks, n.followLedger, n.watchExpiry)
 	return n.Daemon.Run(ctx, append(tasks, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations, runPublisher)...)
 }
 
@@ -250,12 +246,10 @@ func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
 			return err
 		}
 		files.recordReload(n.files.Load().LoadedConfig, n.Ledger.GetView().Position, time.Now())
-		files.recordChanges(n.files.Load().Changes, time.Now())
 		if err := apply(files.LoadedConfig); err != nil {
 			return err
 		}
 		n.files.Store(files)
-		notify.Send(n.reloaded)
 		n.keys.setStored(files.issuer, files.CertificateFile.String())
 		n.setROAs(files)
 		return nil

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"math"
 	"net/http"
 	"time"
 
@@ -27,15 +26,11 @@ func (m *member) getRecordedFreeze() ledger.Decision {
 
 func (m *member) hasConfiguredFreeze() bool { return m.loaded.Freeze && !m.isFreezeIgnored }
 
-// isConfiguredFreezeOutdated reports whether the ledger has ended a freeze, and this host has loaded no change of the setting since.
+// isConfiguredFreezeOutdated reports whether the ledger has ended a freeze, and no reload of this process has set one since.
 func (m *member) isConfiguredFreezeOutdated() bool {
 	ends, _ := m.ledger.ListEntries(
-		ledger.Query{Member: m.ledger.Member, Kinds: []ledger.Kind{ledger.KindUnfrozen}, After: m.loaded.ReloadFreezePosition}, math.MaxInt)
-	return m.loaded.Freeze && !m.getRecordedFreeze().IsSet() && len(ends) > 0 && !m.isFreezeChangedAfter(ends[len(ends)-1].Time)
-}
-
-func (m *member) isFreezeChangedAfter(decidedAt time.Time) bool {
-	return m.isChangedAfter(m.loaded.Changes.Freeze.ChangedAt, decidedAt)
+		ledger.Query{Member: m.ledger.Member, Kinds: []ledger.Kind{ledger.KindUnfrozen}, After: m.loaded.ReloadFreezePosition}, 1)
+	return m.loaded.Freeze && !m.getRecordedFreeze().IsSet() && len(ends) > 0
 }
 
 func (m *member) updateFreezeAlarm() {
@@ -46,8 +41,7 @@ func (m *member) updateFreezeAlarm() {
 // isFrozen is also true for a freeze that another host's configuration has set: a file that never had it does not lift it.
 func (m *member) isFrozen() bool {
 	recorded := m.getRecordedFreeze()
-	return m.freeze.Frozen || m.hasConfiguredFreeze() ||
-		recorded.Actor == actorConfiguration && !recorded.At.Equal(m.configuredFreezeAt) && !m.isFreezeChangedAfter(recorded.At)
+	return m.freeze.Frozen || m.hasConfiguredFreeze() || recorded.Actor == actorConfiguration && !recorded.At.Equal(m.configuredFreezeAt)
 }
 
 // applyRecordedFreeze applies the ledger to m.freeze. A freeze by the configuration file says nothing about it.

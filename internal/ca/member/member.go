@@ -70,8 +70,6 @@ type member struct {
 	inheritedASNs map[string]uint32
 	// inheritedAddresses holds, for the same period, the address at which the previous holder has called each router.
 	inheritedAddresses map[string]string
-	// inheritedKinds holds, for the same period, the recorded enrolment of each router whose configured kind is outdated.
-	inheritedKinds map[string]rollover.Enrolment
 	// isFreezeIgnored means, for the same period, that the ledger has ended a freeze that the configuration still sets.
 	isFreezeIgnored bool
 	// record is the latest member record. recordCount counts the records that this process has built,

@@ -20,7 +20,6 @@ import (
 const (
 	alarmRouterASNDiffers     = "router_asn_differs"
 	alarmRouterAddressDiffers = "router_address_differs"
-	alarmRouterKindDiffers    = "router_kind_differs"
 	alarmRouterNotConfigured  = "router_not_configured"
 	alarmRouterDecommissioned = "router_decommissioned"
 )
@@ -31,7 +30,6 @@ func (m *member) listEnrolledRouters() []ca.RouterConfig {
 	unlisted := slices.DeleteFunc(m.listUnlistedRouters(), m.isUnconfirmed)
 	routers := slices.DeleteFunc(slices.Concat(m.loaded.Routers, unlisted), m.isDecommissioned)
 	for index, router := range routers {
-		routers[index] = m.applyInheritedKind(router)
 		if m.hasOtherASN(m.inheritedASNs, router) {
 			routers[index].ASN = m.inheritedASNs[router.Name]
 		}
@@ -55,7 +53,6 @@ func (m *member) listRecordedASNs(record memberState) map[string]uint32 {
 func (m *member) inheritAddresses(record memberState) {
 	m.inheritedAddresses = map[string]string{}
 	for _, router := range m.loaded.Routers {
-		router = m.applyInheritedKind(router)
 		if state := record.Routers[router.Name]; state != nil && !state.Enrolment.IsUnconfirmed && state.Enrolment.Address != router.Address {
 			m.inheritedAddresses[router.Name] = state.Enrolment.Address
 		}
@@ -115,7 +112,7 @@ func (m *member) assignRemovalIDs() {
 // may still be in transit, and then gets a later position than the reload's basis.
 func (m *member) applyReload(reloaded *ca.LoadedConfig) {
 	m.loaded = reloaded
-	m.inheritedASNs, m.inheritedAddresses, m.inheritedKinds, m.isFreezeIgnored = nil, nil, nil, false
+	m.inheritedASNs, m.inheritedAddresses, m.isFreezeIgnored = nil, nil, false
 	for _, settings := range reloaded.Routers {
 		if router := m.routers[settings.Name]; router != nil && router.removalID != "" {
 			m.cancelRemovals(router.removalID)
@@ -176,7 +173,7 @@ func (m *member) recommissionRouter(request *http.Request, input api.RolloverReq
 
 // updateEnrolment stores the router's settings in its state. It omits the commands of an external
 // router: the member record must not let a replica choose what the CA executes.
-func (r *managedRouter) updateEnrolment(now time.Time, clockOffset time.Duration) {
+func (r *managedRouter) updateEnrolment(now time.Time) {
 	if r.awaitsConfiguration {
 		return
 	}
@@ -184,13 +181,9 @@ func (r *managedRouter) updateEnrolment(now time.Time, clockOffset time.Duration
 		r.machine.Enrolment = rollover.Enrolment{}
 		return
 	}
-	previous := r.machine.Enrolment
 	r.machine.Enrolment = rollover.Enrolment{
-		StartedAt: clock.SelectEarlier(cmp.Or(previous.StartedAt, now), now), KindChangedAt: previous.KindChangedAt,
-		Address: r.settings.Address, ASN: r.settings.ASN, StandardRTR: r.settings.StandardRTR, External: r.settings.External,
-	}
-	if !previous.StartedAt.IsZero() && getEnrolledKind(previous) != r.settings.GetKind() {
-		r.machine.Enrolment.KindChangedAt = now.Add(clockOffset).Round(0)
+		StartedAt: clock.SelectEarlier(cmp.Or(r.machine.Enrolment.StartedAt, now), now),
+		Address:   r.settings.Address, ASN: r.settings.ASN, StandardRTR: r.settings.StandardRTR, External: r.settings.External,
 	}
 	if r.isAtInheritedAddress() {
 		r.machine.Enrolment.Address = r.link.inheritedAddress
@@ -217,8 +210,6 @@ func (m *member) reconcileRouterList() {
 	}
 	m.SetListAlarm(alarmRouterAddressDiffers,
 		"routers have answered only at the previous CA's address for them, which is used until the configured one answers or a reload", moved)
-	m.SetListAlarm(alarmRouterKindDiffers, "the previous CA had other values of external or standard_rtr for routers, "+
-		"which they keep until a reload", slices.Sorted(maps.Keys(m.inheritedKinds)))
 	m.SetListAlarm(alarmRouterASNDiffers, "the previous CA had another asn for routers, which they keep until a reload", inherited)
 	m.SetListAlarm(alarmRouterDecommissioned, "the configuration lists decommissioned routers, which get no key; "+
 		"remove each with 'pathseal ca decommission-router', or enrol it again with 'pathseal rollover start'", withheld)

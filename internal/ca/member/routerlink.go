@@ -37,6 +37,7 @@ type routerLink struct {
 	requests *latestValue[routerRequest]
 	cancel   context.CancelFunc
 	// inheritedAddress, unless empty, replaces settings.Address if the first call fails, until the router answers at the latter.
+	// If its last call succeeded, it does so again after a later failure.
 	inheritedAddress string
 	// usesInheritedAddress describes the last successful call. It requires member.mutex.
 	usesInheritedAddress bool
@@ -72,9 +73,10 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 		return request, status, err
 	}
 	// fallbackContext ends, and with it any call to the inherited address, once the router answers at the configured one.
-	fallbackContext, endFallback := context.WithCancel(ctx)
-	defer endFallback()
-	for isFirstCall := true; ; isFirstCall = false {
+	var fallbackContext context.Context
+	// isInheritedReachable means that the last completed call to the inherited address succeeded.
+	isInheritedReachable := false
+	for isFirstCall := true; ctx.Err() == nil; isFirstCall = false {
 		previous := client.status
 		var request routerRequest
 		var status api.SigningKeyStatus
@@ -82,12 +84,9 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 		if client.address == link.settings.Address {
 			request, status, err = callRouter(ctx)
 		}
-		if err != nil && isFirstCall && link.inheritedAddress != "" {
-			client.address = link.inheritedAddress
-			m.links.Go(func() {
-				m.waitForRouter(fallbackContext, link.settings)
-				endFallback()
-			})
+		if err != nil && link.inheritedAddress != "" && (isFirstCall || isInheritedReachable) {
+			client.address, client.status, previous = link.inheritedAddress, nil, nil
+			fallbackContext = m.startRouterProbe(ctx, link.settings)
 		}
 		isInherited, addressContext := client.address != link.settings.Address, ctx
 		if isInherited {
@@ -97,6 +96,7 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 				client.address, client.status = link.settings.Address, nil
 				continue
 			}
+			isInheritedReachable = err == nil
 		}
 		if ctx.Err() != nil {
 			return
@@ -128,6 +128,16 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 
 func computeCallTimeout(cycle time.Duration) time.Duration {
 	return min(max(cycle/2, 2*time.Second), 10*time.Second)
+}
+
+// startRouterProbe returns a child of ctx that ends once the router answers at settings.Address.
+func (m *member) startRouterProbe(ctx context.Context, settings ca.RouterConfig) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	m.links.Go(func() {
+		defer cancel()
+		m.waitForRouter(ctx, settings)
+	})
+	return ctx
 }
 
 // waitForRouter returns once the router answers at settings.Address, or ctx ends.

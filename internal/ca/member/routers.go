@@ -50,7 +50,7 @@ func (m *member) reconcileMachines(now time.Time) {
 		policy.Decommissioned = false
 	}
 	for _, router := range m.routers {
-		router.updateEnrolment(now, m.view.ClockOffset)
+		router.updateEnrolment(now)
 	}
 }
 
@@ -140,10 +140,9 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 		m.configEpoch = max(m.configEpoch, record.ConfigEpoch)
 		if readBack.IsTakeover && !m.HasLostWrites.Load() {
 			m.inheritedASNs = m.listRecordedASNs(record)
-			m.inheritKinds(record)
 			m.isFreezePending = false
-		} else if recordedASNs := m.listRecordedASNs(record); !m.recovered && (len(m.listOtherKinds(record)) > 0 ||
-			slices.ContainsFunc(m.loaded.Routers, func(router ca.RouterConfig) bool { return m.hasOtherASN(recordedASNs, router) })) {
+		} else if recordedASNs := m.listRecordedASNs(record); !m.recovered &&
+			slices.ContainsFunc(m.loaded.Routers, func(router ca.RouterConfig) bool { return m.hasOtherASN(recordedASNs, router) }) {
 			m.updateConfigEpoch()
 		}
 		m.readLedger()

@@ -19,13 +19,6 @@ type ROAChanges struct {
 	isEpochPending bool
 }
 
-// RecordChangeAtStart records that the first payloads differ from the last ones of the previous process.
-func (c *ROAChanges) RecordChangeAtStart() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isEpochPending = true
-}
-
 // ObserveEpoch records the repository's epoch, and reports whether the last change of the payloads belongs to it.
 func (c *ROAChanges) ObserveEpoch(epoch uint64) (hasChanged bool) {
 	c.mutex.Lock()

@@ -49,8 +49,6 @@ type Enrolment struct {
 	ASN         uint32    `json:"asn,omitempty"`
 	StandardRTR bool      `json:"standard_rtr,omitempty"`
 	External    bool      `json:"external,omitempty"`
-	// KindChangedAt is the repository's time when StandardRTR or External last changed, or zero.
-	KindChangedAt time.Time `json:"kind_changed_at,omitzero"`
 	// IsUnconfirmed means that no configuration has listed the router since the member enrolled again.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
