@@ -17,5 +17,6 @@ hosts may rightly use different addresses.
 an outdated `external = true` makes an emergency revoke the key and deliver no other, with the alarm `operator_action_needed`.
 
 **Failed attempt.** A successor kept the recorded values, unless its host had loaded a later change; always keeping them would ignore a rolling
-restart. The script passed, but bugs [412](bug-router-kind-change-loses-recovered-roa.md) and [415](bug-upgrade-ignores-router-kind-change.md)
-followed. They occur with correct files on both hosts, whereas this bug needs an outdated one, so the attempt was undone.
+restart. The script passed, but bugs [412](bug-router-kind-change-loses-recovered-roa.md), [415](bug-upgrade-ignores-router-kind-change.md)
+and [417](bug-recovery-makes-router-external-again.md) followed. They occur with correct files on both hosts, whereas this bug needs an
+outdated one, so the attempt was undone.
