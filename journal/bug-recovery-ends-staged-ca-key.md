@@ -8,5 +8,9 @@ certificate, its first publication preceded its first read of the rollovers, and
 
 Fix: each read-back reads the rollovers too, and the ledger's first key of a member never counts as that of a lost rollover.
 
-Test: `TestLaterCertificateOfPreviousKeyDoesNotEndStagedKey` for the second case. The first was checked with the tester's script only.
+Test: `TestLaterCertificateOfPreviousKeyDoesNotEndStagedKey` for the second case, and
+`TestRecoveredCertificateWithRevokedSerialDoesNotEndStagedKey` for the first.
 Cost: one request for each read-back.
+
+Open: in the second case the returning host publishes only the successor, so the staging period ends at once. The member's routes are not
+valid while its CA is down. `knownissues/scripts/recovery-ends-ca-staging-early` shows it.

@@ -10,3 +10,4 @@ Fix: the certificate must also have been issued after the ledger's certification
 Test: `TestCertificateOfLostRolloverDoesNotReplaceLaterKey`. Cost: a `certify --replace` that another rollover overtakes must be repeated.
 
 Until the member repeats its rollover, a takeover still returns it to the lost key: the standby's ledger copy ends the earlier one.
+Its routes are not valid while its CA is down. That stays open, as `knownissues/scripts/takeover-returns-to-lost-ca-key`.
