@@ -59,8 +59,9 @@ func (m *Machine) UpdateRecord(lease api.LeaseID, historyLimit int) *State {
 
 // copyKeyForRecord returns key without its material. Like copyRolloverForRecord, it reuses an entry
 // of s that is final, which keeps the cost of UpdateRecord independent of the history.
+// An acknowledged revocation does not make KeyTimeline final: the router can report the activation later.
 func (s *State) copyKeyForRecord(key *Key) *Key {
-	if recorded := s.FindKey(key.SKI); recorded != nil && recorded.isRevocationAcknowledged() {
+	if recorded := s.FindKey(key.SKI); recorded != nil && recorded.isRevocationAcknowledged() && recorded.KeyTimeline == key.KeyTimeline {
 		return recorded
 	}
 	key = new(*key)

@@ -58,3 +58,28 @@ func TestRouterIsToldToStopAKeyThatWasRevokedDuringItsDelivery(t *testing.T) {
 	h.runSteps()
 	require.Empty(t, h.ListStoppedKeys())
 }
+
+func TestTakeoverKeepsAnActivationThatWasRecoveredAfterTheRevocation(t *testing.T) {
+	h := newHarness(t)
+	status := h.router
+	h.holdInPhase(api.PhaseSwitch)
+	h.router = status // The router's write of the key hangs.
+	h.ObserveRouter(status, h.now)
+	revokedKey := h.findSwitchingKey()
+	h.RequestRevocation(revokedKey, Cause{Actor: "anna", Emergency: true}, h.now)
+	h.runSteps()
+	require.True(t, revokedKey.isRevocationAcknowledged())
+	require.Zero(t, revokedKey.ActivatedAt)
+
+	h.router.History = append(h.router.History, revokedKey.SKI)
+	h.now = h.now.Add(testCycle)
+	h.unblockAll()
+	require.NotZero(t, revokedKey.ActivatedAt)
+	activeSKI := h.router.SigningSKI
+
+	h.now = h.now.Add(testCycle)
+	h.restartFrom(emptyDisk)
+	require.Zero(t, h.FindKey(activeSKI).RetiredAt)
+	require.Equal(t, activeSKI, h.LastActivatedSKI)
+	require.Equal(t, revokedKey.KeyTimeline, h.FindKey(revokedKey.SKI).KeyTimeline)
+}
