@@ -54,10 +54,6 @@ type routerRecord struct {
 	caches []*cacheRecord
 	// formerPeers holds the PeerIDs of its earlier reports, with the time until which each was listed.
 	formerPeers map[uint64]time.Time
-	// stallTimers is empty for a router that reports details.
-	stallTimers map[model.KeyID]*stallTimer
-	// timedWaves holds only waves that report answers.
-	timedWaves map[waveID]timedWave
 }
 
 // getDetails returns the zero value for unknown details.
@@ -188,7 +184,6 @@ func (a *Aggregator) AddReport(report api.RouterReport, receivedAt time.Time) {
 	record.report = report
 	record.reported = true
 	record.lastReportAt = receivedAt
-	a.updateStallTimers(record)
 }
 
 // allAcceptUnsigned reports whether every enrolled router has said that it accepts unsigned routes, and has no rule on the path state.

@@ -80,7 +80,7 @@ func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, disc
 	column := a.answers.getColumn(query.Probe)
 	var previous struct{ routerCount, reportedCount, answeredCount int } // The totals of the networks before record's.
 	for index, record := range a.required {
-		answer := record.addHiddenRoutes(query, column.getAnswer(record, query.Probe))
+		answer := column.getAnswer(record, query.Probe)
 		result := record.evaluateGate(caller, query, answer, silentBefore)
 		describe := func() api.Holdout { return a.describeRouter(record, result, caller, query, now) }
 		switch result {
@@ -162,8 +162,7 @@ func (a *Aggregator) isGateOpen(caller requester, query api.GateQuery, now time.
 	for range a.required {
 		*cursor %= len(a.required)
 		record := a.required[*cursor]
-		answer := record.addHiddenRoutes(query, column.getAnswer(record, query.Probe))
-		if record.evaluateGate(caller, query, answer, silentBefore) >= verdictNoReport {
+		if record.evaluateGate(caller, query, column.getAnswer(record, query.Probe), silentBefore) >= verdictNoReport {
 			return false
 		}
 		*cursor++

@@ -83,8 +83,6 @@ func (r *routerRecord) describeReport(result verdict, query api.GateQuery) (caus
 	details := r.getDetails()
 	backlog := fmt.Sprintf("%d routes are queued for peer %s", details.QueuedCount, details.SlowestPeer)
 	switch {
-	case result == verdictDependent && r.findAnswer(query.Probe).routeCount == 0:
-		return api.CauseDependent, "may hide routes under the old key: it or its cache is of release 0.2, and it was probed for a cycle"
 	case result == verdictDependent && details.QueuedCount > 0:
 		return api.CauseDependent, fmt.Sprintf("%d routes depend on the old key, and %s", r.findAnswer(query.Probe).routeCount, backlog)
 	case result == verdictDependent:
