@@ -15,7 +15,7 @@ asking, a zero in the first wave after a pause stands for its previous count, so
 | Take each timer's key from the answers | Built first. Its unit test passed and the script failed: forwarded answers have no SKI. |
 | Let waves without routes extend the timer too | Built second. In three simulations with slow messages, drains never ended. |
 
-The drain was held under all three faults, but still opened if the leader changed during one.
+The drain was held under all three faults, but still opened if the leader changed during one, or in 6 of 20 outages of over six cycles (bug 426).
 
 **Why it was undone.** A model tester found bug 424 in it. A v0.2.0 CA never pauses, so its complete drain stayed held, with a deadline of 144 cycles,
 once it had started a new wave. That needed no fault, only a slow re-sign and a standard cache during the upgrade.

@@ -112,6 +112,8 @@ down without a flush, kills the process and mounts the disk again. Two thirds of
 At e364a0d on XFS, 190 s had 39 losses. All 150 losses of a disk discarded a write without fsync. None of 3,102 acknowledged publications,
 ledger entries and revocations each was lost, nor any of 6,515 other writes, and all histories were linearizable.
 
+At e914eb1 on ext4, 38 losses lost none of 3,157 and 6,508 such writes.
+
 With bbolt's `NoSync`, the check failed at the first loss of all five, after which three replicas reported their data as lost.
 A first version of the script ran `repo init`, whose epoch is the time, and so failed the test's check for epoch 1.
 

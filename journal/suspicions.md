@@ -35,6 +35,8 @@ What model testers and reviewers suspected, and what was tried. "Router test" me
 | Among further leads: a repeated rollover `id` starts a second one after a takeover with 65 or more routers; a re-sign near 4,096 bytes changes whether a route is signed; a peer's requests for full UPDATEs have no rate limit; a ROA leaves the view briefly after a recovery that lost a CA key rollover | **No attempt is recorded** | |
 | K16, K22, K39, K41: size, memory and delay at full scale; K19: another vendor's router; K45: BFD beside a paused router | **Not tried** | |
 | Documented limits: K9, K32 to K35, K40, K48 | **Not tried** | |
+| Emergencies miss their deadline at a cycle of 3 s | Soak 9301 twice, 1,500 rollovers on two labs | Five violations in the first run. Four followed a loss of the leader in both labs within one second, which suggests a stall of their shared disk; that was not measured. The second run had no violation, and no fsync above 0.5 s. |
+| The replicas' tests exhaust 20,000 descriptors | `-test.parallel 16` on three cores | They do, also at e364a0d. The cause is unknown. |
 
 ## Outages in an emergency (K58)
 
