@@ -40,11 +40,15 @@ func TestCollisionKeepsTheOutboundConnectionThatThePeerHasEstablished(t *testing
 func TestCollisionFollowsTheRouterIDIfTheOutboundConnectionIsNotConfirmed(t *testing.T) {
 	t.Parallel()
 	for _, isClosed := range []bool{true, false} {
+		startedAt := time.Now()
 		raw, accepted, dialled := startCollision(t)
 		if isClosed {
 			accepted.closeConnection(newCollisionError())
 		}
 		require.NoError(t, dialled.readOpen())
+		if !isClosed {
+			require.GreaterOrEqual(t, time.Since(startedAt), collisionTimeout)
+		}
 		require.NoError(t, dialled.exchangeKeepalives())
 		require.NoError(t, testutil.ReceiveValue(t, testTimeout, raw.sessions).Err())
 	}

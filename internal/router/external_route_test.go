@@ -77,7 +77,11 @@ func TestReflectorSendsItsClientsRouteInPlaceOfWithdrawal(t *testing.T) {
 func TestIBGPWithdrawalWaitsForTheFallbackOfACutOffPeer(t *testing.T) {
 	t.Parallel()
 	const cycle = model.Cycle(10 * time.Second)
-	for name, isClient := range map[string]bool{"eBGP route": false, "client route": true} {
+	for name, test := range map[string]struct{ isClient, becomesUnsigned bool }{
+		"eBGP route":                         {},
+		"client route":                       {isClient: true},
+		"client route that becomes unsigned": {isClient: true, becomesUnsigned: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, time.Duration(cycle))
 			h.configureTwoPeers(routerASN, RoleInternal)
@@ -85,14 +89,20 @@ func TestIBGPWithdrawalWaitsForTheFallbackOfACutOffPeer(t *testing.T) {
 			clientID := h.configureReflectorClient()
 			source, _, _ := h.startFabric()
 			border, third := h.connectTwoPeers(routerASN)
-			if isClient {
+			if test.isClient {
 				source = h.connectWithRouterID(routerASN, clientID, true)
 			}
 			source.announceRoutes(0, 1, h.originKey, h.upstreamKey)
 			third.waitForRoutes(1, h.upstreamKey)
 
 			replacedAt := time.Now()
-			border.announceRoutes(0, 1, h.originKey)
+			if test.becomesUnsigned {
+				border.announceRoutes(0, 1, h.originKey, h.originKey, h.upstreamKey)
+				h.waitForReceived(api.ReceivedCounts{Valid: 2})
+				source.announceStripped(0, 1, h.originKey, h.upstreamKey)
+			} else {
+				border.announceRoutes(0, 1, h.originKey)
+			}
 			waitForValue(t, "withdrawal count", 1, func() int { return readField(third, &third.withdrawalCount) })
 			assert.Greater(t, time.Since(replacedAt), cycle.RefreshTimeout()+time.Second)
 		})

@@ -79,6 +79,34 @@ func TestRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation(t *testing.T) {
 	signed.waitForRoutes(0, nil)
 }
 
+func TestStandardPeersRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation(t *testing.T) {
+	const cycle = model.Cycle(4 * time.Second)
+	h := newHarness(t, time.Duration(cycle))
+	upstream, _, legacy := h.startFabric()
+	waitForSession := func(expectedCount int) {
+		waitForValue(t, "session count", expectedCount, func() int {
+			h.publishKeys(h.upstreamKey, h.key) // The view stays fresh.
+			return readField(upstream, &upstream.sessionCount)
+		})
+	}
+	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
+	upstream.sendEndOfRIB()
+	legacy.waitForRoutes(5, nil)
+	revokedAt := time.Now()
+	h.retireOriginKey(revokedAt)
+	waitForSession(2)
+	upstream.announceStripped(0, 5, h.originKey, h.upstreamKey)
+	upstream.sendEndOfRIB()
+
+	waitForSession(3)
+	assert.Zero(t, readField(legacy, &legacy.withdrawalCount))
+	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
+	upstream.sendEndOfRIB()
+	legacy.waitForRoutes(0, nil)
+	assert.Less(t, time.Since(revokedAt), cycle.FreshnessLimit())
+	h.waitForReceived(api.ReceivedCounts{Invalid: 5})
+}
+
 func TestRouterThatLearnsOfARetirementTooLateKeepsNoRoute(t *testing.T) {
 	const cycle = model.Cycle(time.Second)
 	h := newHarness(t, time.Duration(cycle))

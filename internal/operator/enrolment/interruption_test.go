@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
 )
@@ -50,8 +51,15 @@ func TestFailedIssueCanBeRepeated(t *testing.T) {
 func TestCertificationIsRepeatedOnlyForTheSameKeysAndResources(t *testing.T) {
 	federation := enrolMember(t)
 	require.NoError(t, WriteRequest("other", "other.json", 64500))
+	request := testutil.Must(readDocument("request.json", requestType, 64500))
+	other := testutil.Must(readDocument("other.json", requestType, 64500))
+	request.TLS, other.TLS = other.TLS, request.TLS
+	require.NoError(t, writeDocument("other-tls-key.json", request))
+	require.NoError(t, writeDocument("other-rpki-key.json", other))
 	for index, err := range []error{
 		federation.RepeatCertification("other.json", "new.json", 64500, nil, nil),
+		federation.RepeatCertification("other-tls-key.json", "new.json", 64500, nil, nil),
+		federation.RepeatCertification("other-rpki-key.json", "new.json", 64500, nil, nil),
 		federation.RepeatCertification("request.json", "new.json", 64500, nil, []uint32{64501}),
 		federation.RepeatCertification("request.json", "new.json", 64500, []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}, nil),
 	} {
