@@ -4,7 +4,8 @@ One entry per design decision: the problem, the options, the numbers and what fa
 their figures are from that time. The [manual](../README.md#manual) describes the present. Reviews were made by models.
 
 Each `bug-*.md` covers one bug: how it showed, its cause, its fix or the attempts, its test and the cost.
-The [known issues](../README.md#known-issues) list the open ones.
+The [known issues](../README.md#known-issues) list the open ones. A duplicate or a remainder may share the entry of another bug.
+The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one of them is on record.
 
 ## Router
 

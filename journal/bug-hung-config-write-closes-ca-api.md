@@ -5,6 +5,8 @@ connections for 4.9 s.
 
 **Cause.** The role change waited for the task that saved the loaded settings.
 
-**Fix.** That fix is undone, so the task and its file no longer exist. The tester's script passes; no test is kept.
+**Fix.** That fix is undone, so the task and its file no longer exist. The tester's script passes.
+
+**Test.** None is kept. The script delays `fsync` with strace, and a Go test has no means to block that call in a running CA.
 
 **Cost.** [Bug 336](bug-rolling-restart-ignores-configured-freeze.md) is open again.

@@ -1,6 +1,7 @@
 # Bug 311: `lab up` after `lab down` took over a minute
 
 A model tester found it. All routes were back within seconds, but no session was synchronized.
+Bug 322 is a duplicate, also from a model tester: the small lab took 129 s instead of 16 s. With the fix, that script measured 10 s.
 
 **Cause.** Every router took its start for a graceful restart, and withheld End-of-RIB until it had its neighbours'. Only a timeout ends
 that wait: see [bug 262](bug-late-pathseal-neighbours-end-tables-early.md).

@@ -6,7 +6,7 @@ Cause: a takeover restores the lost key's certification, which nothing ends. The
 
 Fix: it stores the first key that has a published certificate.
 
-Test: `TestStandbySkipsUnpublishedKeyOfLostRollover`. Cost: none.
+Tests: `TestStandbySkipsUnpublishedKeyOfLostRollover`, `TestStandbyAnchorStoresCertificateDespiteKeyOfLostRollover`. Cost: none.
 
 Open: a standby that holds the lost key's certificate stores no later one, because the ledger never ends that key. After a second recovery
 it returns the member to that key. `knownissues/scripts/standby-keeps-lost-ca-certificate` shows it, and also needs a fix of 422 to pass.

@@ -6,6 +6,6 @@ Found by a model tester. They were still in use after 16 cycles.
 
 **Fix.** Both end 1.5 cycles after the revocation. A peer's own key stays requestable, since it may send any route unsigned.
 
-**Test.** `TestRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation`.
+**Test.** `TestRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation`, `TestStandardPeersRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation`.
 
 **Cost and limits.** Routes that a peer has not replaced by then are lost: the two cycles come first.

@@ -8,7 +8,8 @@ After `repo recover`, a returning CA withdrew a ROA that the recovery had brough
 **Fix.** A change of the configured ROAs by a reload belongs to the first epoch that the process sees after it. If it is in
 effect in that epoch, it advances `config_epoch`. So a standby's change during the outage counts, and one from before it does not.
 
-**Tests.** `TestCAThatTakesTheLeaseBackKeepsALaterChangeToTheRecoveredROAs`, `TestStandbysChangeBelongsToTheFirstEpochThatFollowsIt`.
+**Tests.** `TestCAThatTakesTheLeaseBackKeepsALaterChangeToTheRecoveredROAs`, `TestStandbysChangeBelongsToTheFirstEpochThatFollowsIt`,
+`TestCAThatTakesTheLeaseBackKeepsAStandbysChangeDuringTheOutage`.
 `TestCAThatTakesTheLeaseBackIgnoresAnUnchangedReloadAndRestart` required this bug: its reload removed a ROA from the file, and it expected
 the returning CA to publish that again. Its reload now changes nothing.
 

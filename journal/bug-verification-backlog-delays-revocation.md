@@ -6,7 +6,7 @@ Found by a model tester. Cheap re-signs of invalid routes delayed a revocation b
 
 **Fix.** Revalidation has its own goroutine. A revocation waits at most 0.1 cycle for it, and drops unsigned predecessors in a sweep that waits for no peer. A bound on the queue alone would not do, since the peer refills it between chunks.
 
-**Test.** The script `verification-backlog-delays-revocation`. `TestRevalidationsThatWaitForAPeerAreMerged` covers only the queue.
+**Test.** The tester's script, which is not part of the project. `TestRevalidationsThatWaitForAPeerAreMerged` covers only the queue.
 
 **Cost and limits.** One more sweep over a revoked key's routes.
 

@@ -13,7 +13,7 @@ No wrong result was found.
 | Signing cleared its nonces, but the pooled workspace kept the private scalar, nonce inverses and the selected table entries, also after a rollover. Each reveals the key. | Fixed: every scratch buffer, including outgrown ones, is zeroed after each chunk. The cost was below the noise of a shared machine (best of three at batch 512: 1.02 µs before, 0.95 µs after). |
 | Stack copies, the AES key schedule and the SHA-256 state are not erased, and neither is a replaced private key on the Go heap. | Go offers no stable way to do it. The manual treats router memory as secret. |
 | Without AES instructions, Go's AES indexes tables by its key, which is the nonce seed. | Documented. Each seed is used once. |
-| The test of extreme IFMA limbs checked their bounds but not their values. | `TestIFMAKernelsOnExtremeLimbs` compares eight kernels with `math/big`. |
+| The test of extreme IFMA limbs checked their bounds but not their values. | `TestVectorKernelsOnExtremeLimbs` compares eight kernels with `math/big`. |
 | The packed division steps have no spare bit and were tested only through whole divisions. | `TestPackedStepsDoNotOverflow` compares all 2^20 values of g, from six starting states, with unpacked steps. |
 | An exceptional affine addition restarts its chunk, so a key's owner can make one signature cost up to one pass over 512. | Left. Each restart removes a signature, and a batch holds one peer's routes. |
 

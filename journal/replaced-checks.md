@@ -31,4 +31,24 @@ The script of bug 68 passes without that bug's fix too. Its route is under the p
 | [`reload-expires-retired-route`](bug-reload-expires-retired-route.md) (68) | `TestImportReloadKeepsRoutesUnderARetiredKey` | No: it checks neither the route's lifetime nor `peer drain`. | `TestReloadAndPeerDrainKeepTheTimeoutOfARetiredKey` requires 1.4 cycles, where the script required 1.3. |
 
 Each added test failed in a build without the respective fix, and so did the earlier router tests of bugs 38, 63, 64 and 68.
-They check one router. None races several borders with 20,000 prefixes, as the scripts of bugs 63 and 64 do. No second model has checked the added tests.
+They check one router. None races several borders with 20,000 prefixes, as the scripts of bugs 63 and 64 do.
+
+## A second model review, by a non-author
+
+At b2172c2, the scripts of bugs 38 and 63 to 65 again passed one run each with `allow_fallback`. No replacement races several borders with 20,000 prefixes.
+
+| Check | Finding | Change |
+|---|---|---|
+| Replacements for bug 38 | Weaker: none had the limit of two cycles for a standard peer. | `TestStandardPeersRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation` |
+| `TestIBGPWithdrawalWaitsForTheFallbackOfACutOffPeer` | Weaker: it lacked the trigger of bug 64. | A case in which the client's route becomes unsigned |
+| `TestReloadAndPeerDrainKeepTheTimeoutOfARetiredKey` | As strict as the script of bug 68. | None |
+| `TestCAThatTakesTheLeaseBackIgnoresAnUnchangedReloadAndRestart` | Its version of e364a0d required bug 335. It still fails if an unchanged reload or a start advances `config_epoch`. | None |
+| Narrowed scripts of bugs 200 and 335 | Their versions of e364a0d pass, and a Go test fails without each fix. | None |
+| Narrowed script of bug 332 | Its version of e364a0d failed in 2 of 3 runs, both in the order that it now forces. With the other order forced, 3 of 3 passed. The Go test fails without the fix. | None |
+| `TestCollisionFollowsTheRouterIDIfTheOutboundConnectionIsNotConfirmed` | It passed without the fix of bug 359. | It requires the wait. No test requires that an error ends the wait early. |
+| `TestCertificationIsRepeatedOnlyForTheSameKeysAndResources` | It fails without the fix, but passed without the comparison of the TLS key. | Requests that differ in only one key |
+| `TestStandbysChangeBelongsToTheFirstEpochThatFollowsIt` | It fails without the fix, but does not cover the epoch in the lease response. | `TestCAThatTakesTheLeaseBackKeepsAStandbysChangeDuringTheOutage` |
+| Tests of bugs 330 and 400 | They fail without the router's or the CA's part of 330, and without each of the three parts of 400. | None |
+| Test of bug 398 | It covers only a helper function. | `TestStandbyAnchorStoresCertificateDespiteKeyOfLostRollover` |
+
+Each added or changed test failed in a build in which the respective fix was removed or weakened.

@@ -9,7 +9,7 @@ a lost or misordered route, a gate that opens early, and unbounded work or memor
 | A transit router answered a probe with zero while its re-signs were queued. Pausing them for an emergency widens that to 0.05 cycle, and a peer that sends no reports cannot hold the gate. | 0 of 10 replacements sent at the answer | No answer until they are dequeued and consumed | `TestScheduledDrainWaitsForQueuedResigns` |
 | Mismatched re-signs of one prefix took one attempt each. The next view waits for such a batch. | 8,001 transactions and 2 s for 0.8 MB | One second attempt, then a request for UPDATEs | `TestRepeatedMismatchTakesBoundedTransactions` |
 | Each group of a re-sign copied the stored attributes. | 1,029 MiB for 0.8 MB | At most 2 MiB per attempt | `TestResignsOfLargeAttributesTakeBoundedMemory` |
-| Each pass of the fallback listed every key of a peer within one transaction. | 1.0-1.3 s for 50,000 pending routes of 40 unknown keys each | A set of pending keys per peer, read up to a limit: 5-6 ms | `TestPendingKeysFollowTheSourcesPendingRoutes` |
+| Each pass of the fallback listed every key of a peer within one transaction. | 1.0-1.3 s for 50,000 pending routes of 40 unknown keys each | A set of pending keys per peer, read up to a limit: 5-6 ms | `TestRejectedKeysFollowTheSourcesPendingAndInvalidRoutes` |
 | Closing a session read its buffer pointer without synchronization. | `make race` failed in `bgp`. | An atomic flag | `make race` |
 
 Queued re-signs are reported as no answer, not as dependent routes: a peer that reads slowly could otherwise
