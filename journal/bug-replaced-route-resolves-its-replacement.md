@@ -1,10 +1,12 @@
-# Open bug 385: a replaced route resolves its replacement
+# Bug 385: a replaced route resolved its replacement
 
-A model tester found it in the fix of bug 366. A route whose new next hop only its own prefix covers is advertised once, and then withdrawn.
+A model tester found it in the fix of bug 366. A route whose new next hop only its own prefix covered was advertised once, and then withdrawn.
 
-**Cause.** The next hop is resolved when its path is stored, before the table knows which prefixes that path will replace. The next resolution corrects it.
+**Cause.** The next hop was resolved when its path was stored, before the table knew which prefixes that path would replace.
 
-**Not tried.** Passing the replaced prefixes to the resolution. The fix of bug 366 stays: that bug withdrew usable routes, whereas this one adds an UPDATE
-before a withdrawal that is due anyway.
+**Fix.** The tracker records the prefixes that each resolution has read. If a route to one of them changes to that next hop, the next hop is resolved again
+between the replacement and the selection. Other prefixes with that next hop follow at the next resolution, as after any change to a covering route.
 
-The expected-failure test is [its script](../knownissues/scripts/replaced-route-resolves-its-replacement).
+**Test.** `TestReplacedRouteDoesNotResolveItsReplacement`, and the tester's script.
+
+**Cost.** With `kernel_table`, one map lookup for each route that changes its next hop.

@@ -29,8 +29,14 @@ func (t *kernelTable) probeGateway(gateway Gateway) (refusal error) {
 
 // resolveNextHop requires mutex.
 func (t *tracker) resolveNextHop(tx *rib.ReadTx, nextHop policy.NextHop) trackedNextHop {
-	listNextHops := func(prefix bgp.Prefix) []policy.NextHop { return listUsableNextHops(tx, prefix) }
-	tracked := trackedNextHop{resolution: t.monitor.resolveNextHop(nextHop, listNextHops)}
+	var tracked trackedNextHop
+	tracked.resolution = t.monitor.resolveNextHop(nextHop, func(prefix bgp.Prefix) []policy.NextHop {
+		nextHops := listUsableNextHops(tx, prefix)
+		if len(nextHops) > 0 {
+			tracked.prefixes = append(tracked.prefixes, prefix)
+		}
+		return nextHops
+	})
 	if t.refusedGateways[tracked.gateway] {
 		tracked.refusedGateway, tracked.gateway = tracked.gateway, Gateway{}
 	}

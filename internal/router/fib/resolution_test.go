@@ -79,6 +79,49 @@ func TestNewNextHopIsResolvedRecursivelyWithinItsTransaction(t *testing.T) {
 	})
 }
 
+func TestReplacedRouteDoesNotResolveItsReplacement(t *testing.T) {
+	type route struct{ prefix, nextHop string }
+	const replaced = "203.0.113.0/24"
+	h := createTestHost(t)
+	require.NotZero(t, h.findGateway("10.0.1.2"))
+	for name, test := range map[string]struct {
+		other      route
+		nextHop    string
+		isSelected bool
+		// isOtherSelected applies after the next resolution.
+		isOtherSelected bool
+	}{
+		"own prefix":       {route{"198.51.100.0/24", "10.0.1.2"}, "203.0.113.1", false, true},
+		"shared next hop":  {route{"198.51.100.0/24", "203.0.113.1"}, "203.0.113.1", false, false},
+		"mutual recursion": {route{"198.51.100.0/24", "203.0.113.1"}, "198.51.100.1", false, false},
+		"covering prefix":  {route{"203.0.0.0/16", "10.0.1.2"}, "203.0.113.1", true, true},
+	} {
+		writer := h.createWriter()
+		isSelected := func(tx *rib.ReadTx, prefix string) bool {
+			index, _ := tx.FindPrefix(bgp.PrefixFrom(netip.MustParsePrefix(prefix)), 0)
+			return tx.GetBest(index).IsBest
+		}
+		writer.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
+			source := tx.AddSource("border", true)
+			for _, announced := range []route{{replaced, "10.0.1.2"}, test.other, {replaced, test.nextHop}} {
+				var attributes policy.Attributes
+				attributes.NextHop = parseNextHop(announced.nextHop)
+				path, prefix := tx.InternPath(source, &attributes, &attributes), bgp.PrefixFrom(netip.MustParsePrefix(announced.prefix))
+				tx.Announce(source, &rib.Announcement{Prefix: prefix, Path: path, State: model.RouteUnsigned})
+				tx.ReleasePath(path)
+			}
+		})
+		var actual [3]bool
+		writer.table.Read(func(tx *rib.ReadTx) { actual[0] = isSelected(tx, replaced) })
+		resolvability, _, _ := writer.tracker.resolveAll()
+		writer.table.SetNextHopsResolvable(resolvability)
+		writer.table.Read(func(tx *rib.ReadTx) {
+			actual[1], actual[2] = isSelected(tx, replaced), isSelected(tx, test.other.prefix)
+		})
+		require.Equal(t, [3]bool{test.isSelected, test.isSelected, test.isOtherSelected}, actual, name)
+	}
+}
+
 func TestReloadKeepsIPv6RoutesWhileTheRouterWrites(t *testing.T) {
 	h := createTestHost(t)
 	kernel := testutil.Must(openKernelTable(unix.RT_TABLE_MAIN))

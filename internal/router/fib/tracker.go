@@ -47,6 +47,8 @@ type trackedNextHop struct {
 	isNew bool
 	// refusedGateway is set instead of gateway while the kernel refuses it.
 	refusedGateway Gateway
+	// prefixes holds those whose BGP routes the resolution has read.
+	prefixes []bgp.Prefix
 }
 
 // OnNextHopAdded resolves a next hop at once, so that its route can replace a selected one without a withdrawal.
@@ -58,6 +60,21 @@ func (t *tracker) OnNextHopAdded(tx *rib.ReadTx, nextHop policy.NextHop) (isReso
 	t.nextHops[nextHop] = added
 	notify.Send(t.signal)
 	return added.gateway != Gateway{}
+}
+
+// OnRouteReplaced resolves nextHop again if that has depended on prefix. It leaves the gateway to resolveAll, which reports its changes.
+func (t *tracker) OnRouteReplaced(tx *rib.ReadTx, prefix bgp.Prefix, nextHop policy.NextHop) (isResolvable bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	tracked := t.nextHops[nextHop]
+	if !slices.Contains(tracked.prefixes, prefix) {
+		return true
+	}
+	current := t.resolveNextHop(tx, nextHop)
+	tracked.prefixes, tracked.isNew = current.prefixes, true
+	t.nextHops[nextHop] = tracked
+	notify.Send(t.signal)
+	return current.gateway != Gateway{}
 }
 
 // OnNextHopRemoved stops tracking a next hop.

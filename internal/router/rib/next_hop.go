@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/transition"
 )
@@ -10,11 +11,16 @@ import (
 type NextHopTracker interface {
 	OnNextHopAdded(tx *ReadTx, nextHop policy.NextHop) (isResolvable bool)
 	OnNextHopRemoved(nextHop policy.NextHop)
+	// OnRouteReplaced precedes the selection after a route with the resolvable nextHop has replaced one with another.
+	// After a result of false, the tracker must pass nextHop to SetNextHopsResolvable.
+	OnRouteReplaced(tx *ReadTx, prefix bgp.Prefix, nextHop policy.NextHop) (isResolvable bool)
 }
 
 type nextHopValue struct {
 	isResolvable bool
-	scope        Scope
+	// needsSelection is true if isResolvable has changed since the last selection in scope.
+	needsSelection bool
+	scope          Scope
 }
 
 // SetNextHopTracker must be called before the table has routes.
@@ -38,6 +44,19 @@ func (t *Tx) releaseNextHop(offset uint32) {
 	nextHop := t.nextHops.getEntry(offset).id
 	if t.nextHops.release(offset) && t.nextHopTracker != nil {
 		t.nextHopTracker.OnNextHopRemoved(nextHop)
+	}
+}
+
+// recheckNextHop keeps the replacement of a usable route from being selected if its next hop resolved only through that route.
+func (t *Tx) recheckNextHop(index Index, previous, replacement candidate) {
+	if t.nextHopTracker == nil || !previous.isPresent() || !replacement.isPresent() {
+		return
+	}
+	path := t.getPath(replacement)
+	value := t.getNextHop(path)
+	if value != nil && value.isResolvable && value != t.getNextHop(t.getPath(previous)) &&
+		!t.nextHopTracker.OnRouteReplaced(&t.ReadTx, t.GetPrefix(index), t.GetHeader(path).NextHop) {
+		value.isResolvable, value.needsSelection = false, true
 	}
 }
 
@@ -71,8 +90,8 @@ func (t *Table) SetNextHopsResolvable(resolvability map[policy.NextHop]bool) {
 	t.changeSelection(transition.CauseNextHop, func(tx *Tx) (scope Scope) {
 		for nextHop, isResolvable := range resolvability {
 			if offset, _ := tx.nextHops.find(&nextHop); offset != 0 {
-				if value := &tx.nextHops.getEntry(offset).value; value.isResolvable != isResolvable {
-					value.isResolvable = isResolvable
+				if value := &tx.nextHops.getEntry(offset).value; value.isResolvable != isResolvable || value.needsSelection {
+					value.isResolvable, value.needsSelection = isResolvable, false
 					scope.Merge(value.scope)
 				}
 			}

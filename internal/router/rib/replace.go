@@ -118,6 +118,7 @@ func (t *Tx) replaceRoutes(source *Source, index Index, previous, next routePair
 	if isResign && next.usable.isSelected() {
 		t.publishResign(index, previous.usable, next.usable)
 	} else if !isResign && next.usable != previous.usable {
+		t.recheckNextHop(index, previous.usable, next.usable)
 		t.selectAfterChange(source, index, previousBest, next.usable)
 	}
 	for _, stored := range dropped {
