@@ -118,3 +118,30 @@ func TestKeyOfAPreemptedSwitchIsReportedWhileItsRouterDoesNotAnswer(t *testing.T
 	require.Contains(t, reported, offered)
 	require.NotContains(t, reported, standby)
 }
+
+func TestEmergencyDuringAnUnpublishedScheduledRevocationIsReportedFromItsRequest(t *testing.T) {
+	for _, isRecorded := range []bool{true, false} {
+		h := newHarness(t)
+		ski := h.router.SigningSKI
+		publication := ledger.Entry{Kind: ledger.KindKeyPublished, Time: h.now, Member: testASN, ASN: testASN, SKI: ski}
+		state := new(ledger.State).ApplyEntries(publication)
+		appendEntries := func() {
+			state, _ = state.AppendEntries(ledger.Writer{Member: testASN, IsCA: true}, h.now, h.ListEntries(NewLedger(state, testASN))...)
+		}
+		h.holdInPhase(api.PhaseDrain)
+		h.isCutOff = true
+		h.RevokeKey(h.FindKey(ski), Cause{Actor: "operator"}, h.now)
+		if isRecorded {
+			appendEntries()
+		}
+		h.now = h.now.Add(3 * time.Hour)
+		requestedAt := h.now
+		h.startRequest(api.RolloverRequest{Emergency: true})
+		appendEntries()
+		key, _ := state.GetKey(testASN, ski)
+		require.Equal(t, ledger.CauseEmergency, key.Cause)
+		rows := compliance.BuildReport(state.BuildSummary(ledger.SummaryQuery{}, h.now), time.Time{}, time.Time{}).Emergencies
+		require.Len(t, rows, 1, "scheduled revocation recorded: %t", isRecorded)
+		require.WithinDuration(t, requestedAt, rows[0].StartedAt, 0)
+	}
+}

@@ -242,12 +242,11 @@ func (m *Machine) listKeyEntries(l *Ledger) (entries []ledger.Entry) {
 		if !key.ResumedAt.IsZero() && recorded.ResumedAt.IsZero() {
 			addEntry(ledger.Entry{Kind: ledger.KindKeyResumed, OccurredAt: key.ResumedAt})
 		}
-		revokedBy := m.findRevocationCause(key)
+		revokedBy, requestedAt := m.findRevocationCause(key)
 		if cause := key.selectUnrecordedCause(revokedBy, recorded.Cause); cause != "" {
 			entry := ledger.Entry{
-				Kind: ledger.KindKeyRevoked, Cause: cause, Actor: revokedBy.Actor,
-				OccurredAt: cmp.Or(key.RevocationRequestedAt, key.RevokedAt),
-				Reason:     revokedBy.Reason, SuspectedAt: revokedBy.SuspectedAt, Estimated: key.hasInterruptedSwitch(),
+				Kind: ledger.KindKeyRevoked, Cause: cause, Actor: revokedBy.Actor, OccurredAt: requestedAt,
+				Reason: revokedBy.Reason, SuspectedAt: revokedBy.SuspectedAt, Estimated: key.hasInterruptedSwitch(),
 			}
 			if recorded.PublishedAt.IsZero() {
 				entry.ExtendEmergency(key.RevokedAt)
@@ -277,13 +276,15 @@ func (k *Key) describeOvertakenRevocation(recorded *ledger.Key) (entry ledger.En
 	return entry, entry.HasEarlierSuspicion(recorded)
 }
 
-// findRevocationCause returns key.RevokedBy, unless an emergency covers a key that another rollover has revoked.
-func (m *Machine) findRevocationCause(key *Key) Cause {
+// findRevocationCause returns key.RevokedBy and its time, unless an emergency covers a key that another rollover has revoked.
+// That cause does not precede the emergency's request, from which the key report counts.
+func (m *Machine) findRevocationCause(key *Key) (cause Cause, requestedAt time.Time) {
+	requestedAt = cmp.Or(key.RevocationRequestedAt, key.RevokedAt)
 	emergency := findFirst(m.Rollovers, func(r *Rollover) bool { return r.coversKey(key) })
 	if emergency == nil || key.RevokedBy.isKnownEmergency() {
-		return key.RevokedBy
+		return key.RevokedBy, requestedAt
 	}
-	return emergency.getCause()
+	return emergency.getCause(), clock.SelectLater(requestedAt, cmp.Or(emergency.FirstRequestedAt, emergency.RequestedAt))
 }
 
 // isKnownEmergency is false for a revocation whose cause the ledger has as unknown.
