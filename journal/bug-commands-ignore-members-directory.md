@@ -8,5 +8,8 @@ Fix: they read `members_directory` from `DIR/ca.toml`. `config check` refuses a 
 
 Test: `TestFederationWritesToTheConfiguredMembersDirectory`. Cost: none.
 
-Open: the daemon still starts with such a configuration in another file. Refusing that would stop a working standby at its upgrade.
-`knownissues/scripts/commands-ignore-members-directory` is expected to fail.
+Second fix: `ca run` started with such a configuration in another file, and now refuses it too. The objection had been that this stops a
+working standby at its upgrade, but the upgrade guide begins with `config check`, which already refuses that file. An invalid `DIR/ca.toml`
+beside the daemon's own file prevents no start, since the commands then fail by themselves.
+
+Test: `TestTrustAnchorStartsOnlyWithTheMembersDirectoryOfTheCommands`. Cost: such a trust anchor needs a corrected file before it starts.

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,10 +17,22 @@ import (
 )
 
 func newCACommand() *cobra.Command {
-	roles := ca.Roles{TrustAnchor: anchor.Role, Member: member.Role}
-	return newGroupCommand("ca", "Run and maintain a certificate authority", newRunCommand(roles.Run), newEnrolRouterCommand(),
+	return newGroupCommand("ca", "Run and maintain a certificate authority", newRunCommand(runCA), newEnrolRouterCommand(),
 		newDecommissionRouterCommand(), newBackupKeyCommand(), newBackupCommand(), newRestoreCommand(), newCARolloverCommand(),
 		newCAStatusCommand(), newCATakeoverCommand())
+}
+
+// runCA starts no trust anchor that would ignore what the `federation` commands write.
+func runCA(ctx context.Context, configPath string) error {
+	settings, err := ca.LoadConfig(configPath)
+	if err != nil {
+		return err
+	}
+	// ErrUnknownMembersDirectory concerns another file than configPath, and the commands report it themselves.
+	if err := enrolment.CheckMembersDirectory(settings); err != nil && !errors.Is(err, enrolment.ErrUnknownMembersDirectory) {
+		return err
+	}
+	return ca.Roles{TrustAnchor: anchor.Role, Member: member.Role}.Run(ctx, configPath)
 }
 
 func newDecommissionRouterCommand() (command *cobra.Command) {

@@ -84,6 +84,22 @@ test -f federation/members/as64500.revoking
 `)
 }
 
+func TestTrustAnchorStartsOnlyWithTheMembersDirectoryOfTheCommands(t *testing.T) {
+	startOfflineFederation(t).Run(`
+mkdir federation/certified
+printf '%s\n' 'trust_anchor = true' 'key_file = "rpki-key.pem"' 'certificate_file = "rpki-cert.pem"' 'members_directory = "certified"' \
+  'data_directory = "data"' 'api_listen = "127.0.0.1:8443"' 'repository = ["127.0.0.1:8444"]' \
+  'tls = { ca_file = "ca.pem", cert_file = "missing.pem", key_file = "missing.pem" }' > federation/anchor.toml
+run_anchor() { pathseal ca run --config federation/anchor.toml; } # It fails at missing.pem if it accepts members_directory.
+has_exit_code 2 run_anchor
+has_output 'commands write to .*federation/members' run_anchor
+cp federation/anchor.toml federation/ca.toml
+has_output missing.pem run_anchor
+echo invalid > federation/ca.toml
+has_output missing.pem run_anchor
+`)
+}
+
 func TestRepoInitReadsTheConfiguredMembersDirectory(t *testing.T) {
 	startOfflineFederation(t).Run(`
 mkdir federation/certified
