@@ -13,3 +13,6 @@ identities without any entry, so exempting their revocations would let it grow e
 **Test.** `TestExhaustedReserveAdmitsOneEmergencyAndWithholdingOfAnActiveRouter` fails without the fix.
 
 **Cost.** A few entries per key and router beyond the reserve.
+
+That refusal breaks no promise. Only `admitTLSRevocations` creates such entries, and it ignores a refusal, so the CRL is stored and distributed.
+`tls revoke` waits for the CRL, not for the entry, and the key report does not read it. The manual states the limit. This is from the code, not from a run.

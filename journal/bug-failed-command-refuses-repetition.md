@@ -11,3 +11,7 @@ Tests: `TestFailedInitCanBeRepeated`, `TestFailedIssueCanBeRepeated`, `TestCerti
 
 Cost: an identical `certify` renews the member, where it was refused. A killed `init` is still refused, because its directory looks like
 that of a federation which has lost its TLS root.
+
+That breaks no promise. `init` was killed at each of its five files. At the first, the repetition succeeds. At the next three, the repetition and
+`tls issue` exit with 2, so no node can depend on the directory. At the last, the directory works, and `tls issue` writes the missing `ca.pem`.
+The guide says to use a new directory.

@@ -21,3 +21,16 @@ restored. A restored point and the revocation of such a key are one command, so 
 
 **What remains.** Caches of v0.2.0 and 8d20c4c ignore that list, so the key is valid behind them until its CA publishes; see
 [the script](../knownissues/scripts/previous-release-cache-restores-revoked-key). A v0.2.0 cache follows only signed RPKI objects, which no replica can change.
+
+**Proof that the repository cannot fix it.** Let an emergency replace key A by key B, and let B then be revoked. The running replicas hold two
+signed points of that member: the recovered one with A, and the restored one with B. A v0.2.0 cache accepts a point only whole (`selectSet` in its
+`internal/rpki/walk.go`). The repository has these choices:
+
+| It serves | That cache has |
+|---|---|
+| The recovered point | The revoked key A |
+| The restored point | The revoked key B |
+| An incomplete point | Its last complete point, which is one of those two, or else nothing of the member |
+| No point | At best nothing of the member. Its other routers' keys and its ROAs go too, so its prefixes inside another member's ROA are dropped, behind current caches as well. |
+
+A point without both keys needs the member's CA, which is down. Upgrading the cache ends the bug.

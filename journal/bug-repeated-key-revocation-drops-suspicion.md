@@ -11,3 +11,5 @@ If the repository already has the first revocation, the CA still keeps nothing o
 **Test.** `TestRepeatedRequestAddsItsSuspicionToAPendingRevocation`.
 
 **Cost.** None.
+
+The failed second request breaks no promise: it is not acknowledged, its error says to repeat it, and the key is already out of the views.

@@ -13,6 +13,17 @@ Tests: `TestReturnOfARestoredRouterToItsPreviousKeyIsRecorded`, `TestResumedKeyC
 Cost: one kind of entry, and the optional field `resumed_at`. A replica of an earlier release with a ledger stores the entry without an effect,
 but does not admit it, so the CA raises `ledger_not_written` until an upgraded one has.
 
-Open: the row is too short until the CA reaches the router, because only a CA writes what a router has done. Counting every key until it
-leaves the views would cover that, but would make each long drain a violation; that was not tried.
+A run with three replicas of 8d20c4c showed that warning, an emergency that finished beside it, and the entry on all three after their upgrade.
+
+Open: the row is too short until the CA reaches the router, because only a CA writes what a router has done.
 `knownissues/scripts/restored-router-signs-after-reported-end` is expected to fail.
+
+No exact row is possible: with the CA down, the ledger is the same whether or not the router was restored. Two upper bounds were tried in
+`describeKey`, on a history without a restore, in which a key is replaced on day 28 and its drain is held until day 31.
+
+| Attempt | Result |
+|---|---|
+| Count every replaced key until it left the views | The row changes from `compliant` to `unknown` for good. Another member's router can hold a drain that long. |
+| Count it only while it is in the views | The row is `unknown` until the withdrawal, which then removes it from the report of days 29 and 30; no later entry may drop a row. The bug also returns if the key is revoked before the CA reaches the router. |
+
+Both were undone. They change the report of ordinary drains, while the bug needs a restored disk during a drain and an absent CA.

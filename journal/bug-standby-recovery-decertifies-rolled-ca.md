@@ -10,3 +10,7 @@ directory. It does not copy first enrolments, since `federation certify` would t
 
 Test: `TestStandbyAnchorStoresCertificateAfterMemberRollover`. Cost: a standby reads its directory after each change of the ledger,
 and the publication point after each rollover. The copy follows the entry by about 0.2 s; a loss of all replicas in between needs `federation certify`.
+
+Open: so does a standby that was down from before the rollover until the recovery. No surviving trust anchor or replica then knows the new key,
+and the member has destroyed the old one. In a run its routes stayed valid, but its CA could not publish until `federation certify --replace`; see
+[the script](../knownissues/scripts/absent-standby-locks-out-rolled-ca).

@@ -11,3 +11,6 @@ host's succession, but the script still failed: a standby did not run that excha
 It also updates the standby's locator. Cost: two requests each time.
 
 **Test.** `TestStandbyAnchorStoresSuccessionAndRestoresItInNewEpoch`.
+
+A standby that was down from before the replacement until the recovery has the files of a restored trust anchor. That is the open
+[bug 361](bug-restored-federation-forgets-anchor-key.md).

@@ -36,7 +36,7 @@ What model testers and reviewers suspected, and what was tried. "Router test" me
 | K16, K22, K39, K41: size, memory and delay at full scale; K19: another vendor's router; K45: BFD beside a paused router | **Not tried** | |
 | Documented limits: K9, K32 to K35, K40, K48 | **Not tried** | |
 | Emergencies miss their deadline at a cycle of 3 s | Soak 9301 twice, 1,500 rollovers on two labs | Five violations in the first run. Four followed a loss of the leader in both labs within one second, which suggests a stall of their shared disk; that was not measured. The second run had no violation, and no fsync above 0.5 s. |
-| The replicas' tests exhaust 20,000 descriptors | `-test.parallel 16` on three cores | They do, also at e364a0d. The cause is unknown. |
+| The replicas' tests exhaust 20,000 descriptors | `-test.parallel 16` on three cores | No leak was found. They are the sockets of the tests' proxies, two for each connection between replicas: at most 5,759 in a passing run, and over 9,000 on two cores. At a 5 s cycle, a real leader rose from 67 to a constant 154 while a follower was paused for two minutes, and returned to 61. |
 
 ## Outages in an emergency (K58)
 
