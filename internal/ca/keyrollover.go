@@ -159,10 +159,16 @@ func (k *keyRollover) buildObservation(state keyState) succession.Observation {
 	}
 }
 
+// computeInitialVersion returns the repository's time in milliseconds. A new rollover's version must exceed that of
+// any record that a recovery has lost, which a standby may still have.
+func (k *keyRollover) computeInitialVersion() uint64 {
+	return uint64(time.Now().Add(k.Ledger.GetView().ClockOffset).UnixMilli())
+}
+
 // writeRecord stores the successor of record's version. It requires k.writeMutex.
 func (k *keyRollover) writeRecord(ctx context.Context, record api.CARolloverRecord) error {
-	if isRecreated(record) { // The version must exceed that of the lost record, which a standby may still have.
-		record.Version = uint64(time.Now().UnixMilli())
+	if isRecreated(record) {
+		record.Version = k.computeInitialVersion()
 	}
 	record.Version++
 	if err := k.Repository.WriteCARollover(ctx, record); err != nil {

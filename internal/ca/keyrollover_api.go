@@ -68,7 +68,7 @@ func (k *keyRollover) applyRequest(state keyState, input api.CARolloverRequest, 
 	var err error
 	if state.succession == nil {
 		record, err = k.createRecord(actor)
-		record.Version = state.Rollover.Version
+		record.Version = max(state.Rollover.Version, k.computeInitialVersion())
 	}
 	if input.StagingSeconds != nil {
 		record.StagingSeconds = *input.StagingSeconds

@@ -34,6 +34,21 @@ func TestRepeatedAnchorRolloverReturnsToTheLostKey(t *testing.T) {
 	require.Equal(t, expected, f.startCARollover(0, f.anchorProcess))
 }
 
+func TestRolloverAfterRecoveryHasHigherVersionThanLostRecord(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.saveTLSRoot(f.federation.GetAuthority(identity.FederationASN))
+	restoreAnchor := f.backUpAnchor()
+	readVersion := func() uint64 { return testutil.Must(f.newAnchorClient().ReadCAKeys(t.Context())).Rollover.Version }
+	f.startCARollover(0, f.anchorProcess)
+	f.waitForAnchorPhase(api.CAPhaseDistribute)
+	lostVersion := readVersion()
+	restoreAnchor()
+	f.startEpoch(2)
+	f.anchorProcess.startDaemon()
+	f.startCARollover(0, f.anchorProcess)
+	require.Greater(t, readVersion(), lostVersion)
+}
+
 func TestRestoredCARenewsDuringItsNextRollover(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	keyPath, certificatePath := f.memberSettings.KeyFile.String(), f.memberSettings.CertificateFile.String()

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,6 +56,29 @@ func TestStandbyAnchorStoresCertificateAfterMemberRollover(t *testing.T) {
 	f.waitUntil("the standby has the new key's certificate", func() bool {
 		members, _ := commands.ListMembers()
 		return slices.ContainsFunc(members, func(member api.Member) bool { return member.SKI == newSKI && !member.Revoked })
+	})
+}
+
+func TestStandbyAnchorKeepsItsASNChangeThroughRolloverInNewEpoch(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	require.NoError(t, f.federation.GetAuthority(testASN).Save(filepath.Dir(f.memberSettings.KeyFile.String())))
+	standby, commands, _ := f.createStandbyAnchor()
+	testutil.Must(commands.ReplaceMember(f.createMemberRequest(), testASN, []netip.Prefix{testPrefix}, []uint32{additionalASN},
+		anchor.KeptLists{Prefixes: true}))
+	standby.startDaemon()
+	f.waitUntil("the standby has saved the ledger", func() bool {
+		_, err := os.Stat(filepath.Join(standby.getDataDirectory(), "ledger.jsonl"))
+		return err == nil
+	})
+	standby.stopDaemon()
+	f.startEpoch(2)
+	newSKI := f.startCARollover(testASN, f.member) // It needs the active trust anchor's publication in the new epoch.
+	standby.startDaemon()
+	f.waitUntil("the standby has the additional ASN for the new key", func() bool {
+		members, _ := commands.ListMembers()
+		return slices.ContainsFunc(members, func(member api.Member) bool {
+			return member.SKI == newSKI && !member.Revoked && slices.Contains(member.ASNs, additionalASN)
+		})
 	})
 }
 

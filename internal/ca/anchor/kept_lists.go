@@ -88,11 +88,11 @@ func (s *memberSet) rebaseKeptLists(in memberInputs, stored *rpki.Certificate, r
 	return stored, nil
 }
 
-// rebaseChangedList returns stored, unless that is outdated and has set a list that the member's latest certificate keeps from
+// rebaseChangedList returns stored, unless that is superseded and has set a list that the member's latest certificate keeps from
 // an earlier one. Then it returns the next certificate, with that list. Its serial number is a function of the inputs.
 func (s *memberSet) rebaseChangedList(in memberInputs, asn uint32, stored *rpki.Certificate) (*rpki.Certificate, error) {
 	latest := s.getLatest(asn)
-	if !s.isOutdated(in, asn, stored) || stored.SKI != latest.SKI || in.hasWrongDates(stored) || s.revokedSerials.HasCertificate(stored) ||
+	if !s.isSuperseded(in, asn, stored) || in.hasWrongDates(stored) || s.revokedSerials.HasCertificate(stored) ||
 		isSameSerial(stored, s.current[asn]) {
 		return stored, nil
 	}
@@ -122,7 +122,8 @@ func mergeLists(base *rpki.Certificate, others []*rpki.Certificate, serial []byt
 		return template, false
 	}
 	template = base.GetCATemplate()
-	template.Validity.NotBefore = base.NotBefore.Add(issueTimeResolution)
+	lastSetAt := time.Unix(max(times.prefixes, times.asns), 0).UTC()
+	template.Validity.NotBefore = clock.SelectLater(base.NotBefore, lastSetAt).Add(issueTimeResolution)
 	template.SerialNumber = times.encodeSerial(serial, template.Validity.NotBefore)
 	template.Resources = rpki.NewResources(asnSource.Resources.ListASNs(MaxMemberASNCount),
 		prefixSource.Resources.SubtractAddresses(rpki.Resources{}))

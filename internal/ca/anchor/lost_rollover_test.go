@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki"
 )
@@ -83,4 +84,60 @@ func TestLaterCertificateOfPreviousKeyDoesNotEndStagedKey(t *testing.T) {
 	s.members = nil
 	s.runDaemon(0)
 	require.NotNil(t, s.findPublished(s.rollovers[asn].next.SKI))
+	require.NotNil(t, s.findPublished(previous.SKI))
+}
+
+// completeRollover returns the published certificate for the member's next key.
+func (s *simulation) completeRollover(asn uint32) *rpki.Certificate {
+	for range 2 {
+		s.advanceTime()
+		s.advanceRollover(asn)
+		s.runDaemon(0)
+	}
+	return s.findPublished(s.rollovers[asn].next.SKI)
+}
+
+func TestStandbyReplacesCertificateOfLostRolloverOnlyWithLaterKey(t *testing.T) {
+	const asn = 64500
+	s := newSimulation(t, 0, map[string]int{})
+	standby := &s.hosts[1]
+	standby.clockOffset = s.active.clockOffset
+	first := s.enrolMember(asn, s.active)
+	s.runDaemon(0)
+	s.completeRollover(asn)
+	s.advanceTime()
+	lost := s.certifyKey(asn, s.generateSKI(), fmt.Sprintf("%X%024X", first.SKI, 0), standby)
+	s.ledger, _ = s.ledger.AppendEntries(ledger.Writer{Identity: "anchor", IsCA: true}, s.now, newCertification(lost))
+	listCandidates := func() []model.SKI {
+		return memberInputs{ledger: s.getView(), stored: standby.directory}.listCandidateKeys(s.ledger.GetMember(asn))
+	}
+	require.Empty(t, listCandidates())
+	repeated := s.completeRollover(asn)
+	require.Equal(t, []model.SKI{lost.SKI, repeated.SKI}, listCandidates())
+	s.advanceTime()
+	s.certifyKey(asn, lost.SKI, lost.GetKeyLabel(), standby)
+	require.Empty(t, listCandidates(), "a later certify --replace must stay in the directory")
+}
+
+func TestTakeoverMergesUnpublishedChangeOfReplacedKey(t *testing.T) {
+	const asn = 64500
+	for _, isOverridden := range []bool{false, true} {
+		s := newSimulation(t, 0, map[string]int{})
+		standby := &s.hosts[1]
+		standby.clockOffset = s.active.clockOffset
+		first := s.enrolMember(asn, s.active)
+		s.runDaemon(0)
+		s.advanceTime()
+		latest := s.certifyKey(asn, first.SKI, "", standby)
+		if isOverridden {
+			s.advanceTime()
+			latest = s.certifyKey(asn, first.SKI, "", s.active)
+		}
+		rolled := s.completeRollover(asn)
+		s.active, s.members = standby, nil
+		s.runDaemon(0)
+		require.Len(t, s.published, 1)
+		require.Equal(t, getListTimes(latest), getListTimes(s.findPublished(rolled.SKI)))
+		require.Equal(t, latest.NotAfter, s.findPublished(rolled.SKI).NotAfter)
+	}
 }

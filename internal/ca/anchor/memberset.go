@@ -85,8 +85,9 @@ func newMemberSet(readBack publisher.ReadBack, removalTimeout time.Duration) *me
 // applyInputs applies the ledger to the set, and returns what the members directory should hold.
 func (s *memberSet) applyInputs(in memberInputs) (next memberCertificates, err error) {
 	next = memberCertificates{revoked: slices.Clone(in.stored.revoked)}
-	// A recovery of the repository can lose a successor's certificate although the ledger has replaced the previous key.
 	for _, rollover := range in.rollovers {
+		s.restorePreviousKey(in, rollover)
+		// A recovery of the repository can lose a successor's certificate although the ledger has replaced the previous key.
 		if s.isRolloverCurrent(rollover) && s.successors[rollover.asn] == nil && in.isKeyEnded(s.current[rollover.asn]) {
 			err = errors.Join(err, s.issueSuccessor(in, rollover.asn, rollover.next))
 		}
@@ -105,6 +106,20 @@ func (s *memberSet) applyInputs(in memberInputs) (next memberCertificates, err e
 	next.current = maps.Clone(s.current)
 	maps.Copy(next.current, unused)
 	return next, err
+}
+
+// restorePreviousKey takes the certificate for the previous key of rollover from the directory, if the set has only the successor.
+// A recovery can publish a certificate that this host has replaced, which a read-back omits.
+func (s *memberSet) restorePreviousKey(in memberInputs, rollover keyRollover) {
+	asn := rollover.asn
+	published, stored := s.current[asn], in.stored.current[asn]
+	if published == nil || published.SKI != rollover.next.SKI || s.successors[asn] != nil ||
+		stored == nil || stored.SKI != rollover.previousSKI || stored.GetEnrolmentSKI() != published.GetEnrolmentSKI() {
+		return
+	}
+	if !in.isKeyEnded(stored) && !in.hasWrongDates(stored) && !s.revokedSerials.HasCertificate(stored) && !s.isOutdated(in, asn, stored) {
+		s.current[asn], s.successors[asn] = stored, published
+	}
 }
 
 // removeEndedKeys withdraws each key that the ledger has revoked or replaced.
@@ -130,10 +145,7 @@ func (s *memberSet) applyDirectory(in memberInputs, next *memberCertificates) (u
 	unused = map[uint32]*rpki.Certificate{}
 	err = s.removals.startPass(in, s.current)
 	for asn, stored := range in.stored.current {
-		certificate, issueErr := s.rebaseChangedList(in, asn, stored)
-		if issueErr == nil {
-			certificate, issueErr = s.rebaseRenewal(in, asn, certificate)
-		}
+		certificate, issueErr := s.rebaseSuperseded(in, asn, stored)
 		if issueErr == nil {
 			certificate, issueErr = s.rebaseKeptLists(in, certificate, next.revoked)
 		}
@@ -168,10 +180,32 @@ func (s *memberSet) isOutdated(in memberInputs, asn uint32, certificate *rpki.Ce
 		cmp.Or(certificate.NotBefore.Compare(latest.NotBefore), certificate.NotAfter.Compare(latest.NotAfter)) < 0
 }
 
-// rebaseRenewal returns stored, unless that renews an outdated certificate. Then it returns one with its expiry and the latest resources.
+// isSuperseded reports whether the member's latest certificate follows certificate, for the same key or after a rollover from it.
+func (s *memberSet) isSuperseded(in memberInputs, asn uint32, certificate *rpki.Certificate) bool {
+	switch latest := s.getLatest(asn); {
+	case latest == nil:
+		return false
+	case latest.SKI == certificate.SKI:
+		return s.isOutdated(in, asn, certificate)
+	default:
+		return latest.GetEnrolmentSKI() == certificate.GetEnrolmentSKI() && in.isKeyEnded(certificate)
+	}
+}
+
+// rebaseSuperseded returns stored, unless that is superseded and has a later list or expiry than the member's latest certificate.
+// Then it returns the next certificate, with those.
+func (s *memberSet) rebaseSuperseded(in memberInputs, asn uint32, stored *rpki.Certificate) (*rpki.Certificate, error) {
+	certificate, err := s.rebaseChangedList(in, asn, stored)
+	if err != nil {
+		return nil, err
+	}
+	return s.rebaseRenewal(in, asn, certificate)
+}
+
+// rebaseRenewal returns stored, unless that renews a superseded certificate. Then it returns one with its expiry and the latest resources.
 func (s *memberSet) rebaseRenewal(in memberInputs, asn uint32, stored *rpki.Certificate) (*rpki.Certificate, error) {
 	latest := s.getLatest(asn)
-	if !s.isOutdated(in, asn, stored) || stored.SKI != latest.SKI || !stored.NotAfter.After(latest.NotAfter) || in.hasWrongDates(stored) {
+	if !s.isSuperseded(in, asn, stored) || !stored.NotAfter.After(latest.NotAfter) || in.hasWrongDates(stored) {
 		return stored, nil
 	}
 	template := latest.GetCATemplate()

@@ -30,7 +30,7 @@ func runStandby(ctx context.Context, n *ca.Node) error {
 	var retryAt time.Time
 	backOff := retry.NewBackOff(min(n.Settings.Cycle.Duration(), ca.RecordTimeout))
 	for clock.Sleep(ctx, directoryPollInterval) {
-		version := inputVersion{epoch: a.GetEpoch(), ledgerPosition: a.Ledger.GetView().GetPosition()}
+		version := inputVersion{epoch: a.GetEpoch(), ledgerPosition: a.Ledger.GetView().LastEntryPosition}
 		if issuer, err := a.GetCertifiedIssuer(); err == nil {
 			version.certifiedSKI = issuer.Certificate.SKI
 		}
@@ -64,14 +64,13 @@ func (a *anchorDaemon) synchronizeStandby(ctx context.Context) error {
 // storeRolledCertificates stores the published certificate of each member whose CA key rollover the directory lacks.
 // The standby's copy of the ledger ends the previous key, so a takeover after a recovery would otherwise withdraw the member.
 func (a *anchorDaemon) storeRolledCertificates(ctx context.Context, in memberInputs) error {
+	in.ledger = a.Ledger.PredictRestoredView()
 	missingSKIs := map[uint32][]model.SKI{}
 	for _, member := range in.ledger.ListMembers() {
-		stored := in.stored.current[member.ASN]
 		request, hasRequest := in.stored.requests[member.ASN]
 		isRevoking := hasRequest && slices.Contains(new(memberSet).listRequestedEnrolments(in, request), member.EnrolmentSKI)
-		hasRolled := member.IsCertified() && !slices.Contains(member.CAKeys, member.EnrolmentSKI)
-		if hasRolled && !isRevoking && (stored == nil || in.isKeyEnded(stored)) {
-			missingSKIs[member.ASN] = member.CAKeys
+		if skis := in.listCandidateKeys(member); len(skis) > 0 && !isRevoking {
+			missingSKIs[member.ASN] = skis
 		}
 	}
 	if len(missingSKIs) == 0 {
@@ -96,13 +95,22 @@ func (a *anchorDaemon) storeRolledCertificates(ctx context.Context, in memberInp
 	}
 	next := memberCertificates{current: maps.Clone(in.stored.current), revoked: slices.Clone(in.stored.revoked)}
 	for asn, skis := range missingSKIs {
-		if certificate := findFirstPublished(published, asn, skis); certificate != nil {
-			if replaced := next.current[asn]; replaced != nil {
-				next.addRevoked(replaced)
+		stored, certificate := in.stored.current[asn], findFirstPublished(published, asn, skis)
+		switch {
+		case stored != nil && !in.isKeyEnded(stored):
+			if certificate == nil || certificate.SKI == stored.SKI {
+				certificate = stored
 			}
-			next.current[asn] = certificate
-			delete(missingSKIs, asn)
+		case certificate == nil:
+			continue
+		case stored != nil:
+			next.addRevoked(stored)
+			if certificate, err = mergeUnpublishedChanges(in, stored, certificate); err != nil {
+				return err
+			}
 		}
+		next.current[asn] = certificate
+		delete(missingSKIs, asn)
 	}
 	isChanged := !maps.EqualFunc(next.current, in.stored.current, isSameSerial)
 	if isChanged && !a.changeDirectory(func() error { return a.directory.storeMembers(in.stored, next) }) {
@@ -112,6 +120,40 @@ func (a *anchorDaemon) storeRolledCertificates(ctx context.Context, in memberInp
 		return fmt.Errorf("the repository has no certificate for the current CA key of the ASNs %v", slices.Sorted(maps.Keys(missingSKIs)))
 	}
 	return nil
+}
+
+// listCandidateKeys returns the keys whose certificate the directory may need for member, the preferred one first.
+// It returns nil if no rollover has followed the stored certificate.
+func (in memberInputs) listCandidateKeys(member ledger.Member) []model.SKI {
+	stored := in.stored.current[member.ASN]
+	switch {
+	case slices.Contains(member.CAKeys, member.EnrolmentSKI):
+		return nil
+	case stored == nil || in.isKeyEnded(stored):
+		return member.CAKeys
+	case !slices.Contains(member.CAKeys, stored.SKI):
+		return nil
+	}
+	// Either a rollover from the stored key is in progress, or a recovery has lost the rollover to it.
+	laterSKIs := slices.DeleteFunc(slices.Clone(member.CAKeys), func(ski model.SKI) bool {
+		return ski == stored.SKI || !in.ledger.FindCAKeyCertification(member.ASN, ski).At.After(
+			clock.SelectLater(in.ledger.FindCAKeyCertification(member.ASN, stored.SKI).At, in.computeIssueTime(stored)))
+	})
+	if len(laterSKIs) == 0 {
+		return nil
+	}
+	return append([]model.SKI{stored.SKI}, laterSKIs...)
+}
+
+// mergeUnpublishedChanges returns published, with any later list or expiry of replaced, the certificate for an earlier key.
+func mergeUnpublishedChanges(in memberInputs, replaced, published *rpki.Certificate) (*rpki.Certificate, error) {
+	asn := ca.GetMemberASN(published)
+	members := memberSet{current: map[uint32]*rpki.Certificate{asn: published}}
+	merged, err := members.rebaseSuperseded(in, asn, replaced)
+	if merged == replaced {
+		return published, nil
+	}
+	return merged, err
 }
 
 // findFirstPublished returns the certificate of member asn for the first of skis that has one, or nil.

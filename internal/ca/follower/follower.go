@@ -34,6 +34,8 @@ type View struct {
 	*ledger.State
 	// Position is the ledger.Entry.Basis of a request that is made now.
 	Position uint64
+	// LastEntryPosition is that of the last entry in the latest epoch, which State lacks until the lost entries are restored.
+	LastEntryPosition uint64
 	// ClockOffset is the repository's time minus the local time.
 	ClockOffset time.Duration
 	// IsRead means that the repository has answered this process.
@@ -46,7 +48,7 @@ type View struct {
 // Follower is safe for concurrent use.
 type Follower struct {
 	writer ledger.Writer
-	// restoreMutex serializes restoreEntries.
+	// restoreMutex serializes restoreEntries and dropRestoredCopies.
 	restoreMutex sync.Mutex
 
 	mutex      sync.Mutex
@@ -179,6 +181,7 @@ func (f *Follower) updateView() {
 	}
 	f.view.State = shown.State
 	f.view.Position = f.latest.Position
+	f.view.LastEntryPosition = f.latest.State.GetPosition()
 	f.view.IsRead = true
 	f.view.IsProvisional = shown.Epoch == 0
 	if !previous.IsRead || f.view.GetPosition() != previous.GetPosition() || f.view.CountEntries() != previous.CountEntries() {
@@ -224,6 +227,45 @@ func (f *Follower) restoreEntries(ctx context.Context) error {
 			f.updateView()
 		}
 		f.mutex.Unlock()
+	}
+}
+
+// simulateRestoration appends to latest, in memory, the entries of earlier that it lacks. It requires the mutex.
+func (f *Follower) simulateRestoration(earlier, latest *ledger.State) (*ledger.State, []*ledger.Refusal) {
+	return latest.AppendEntries(f.writer, time.Now().Add(f.view.ClockOffset), earlier.ListLostEntries(latest)...)
+}
+
+// PredictRestoredView returns the latest epoch with the lost entries that this process would append after a takeover.
+// It may lack the reversal of a lost reversible entry.
+func (f *Follower) PredictRestoredView() View {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	view := f.view
+	if len(f.unrestored) > 0 {
+		view.State = f.latest.State
+	}
+	for _, earlier := range f.unrestored {
+		view.State, _ = f.simulateRestoration(earlier.State, view.State)
+	}
+	return view
+}
+
+// dropRestoredCopies is restoreEntries without the lease: it drops the copies that have nothing to add to the latest epoch.
+func (f *Follower) dropRestoredCopies() {
+	f.restoreMutex.Lock()
+	defer f.restoreMutex.Unlock()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isTemporary := func(refusal *ledger.Refusal) bool {
+		return refusal != nil && refusal.Code != ledger.CodeForbidden && refusal.Code != ledger.CodeRevoked
+	}
+	for len(f.unrestored) > 0 && f.unrestored[0].Epoch != 0 {
+		restored, refusals := f.simulateRestoration(f.unrestored[0].State, f.latest.State)
+		if restored.CountEntries() != f.latest.State.CountEntries() || slices.ContainsFunc(refusals, isTemporary) {
+			return
+		}
+		f.unrestored = f.unrestored[1:]
+		f.updateView()
 	}
 }
 
@@ -317,6 +359,8 @@ func (f *Follower) Run(ctx context.Context, cycle model.Cycle, hasLease func() b
 			if err = f.restoreEntries(ctx); err == nil {
 				err = f.retryUnverifiedEntries(ctx)
 			}
+		} else if err == nil {
+			f.dropRestoredCopies()
 		}
 		f.mutex.Lock()
 		latest := f.latest

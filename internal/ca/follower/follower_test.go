@@ -194,3 +194,45 @@ func TestStandbySavesTheLedgerOnceAnotherCAHasRestoredARefusedRevocation(t *test
 	defer cancel()
 	f.Run(ctx, model.Cycle(time.Second), func() bool { return false }, func(err error) { require.NoError(t, err); cancel() })
 }
+
+// pollWithoutLease runs one iteration of f.Run.
+func pollWithoutLease(t *testing.T, f *Follower) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	f.Run(ctx, model.Cycle(time.Second), func() bool { cancel(); return false }, func(err error) { require.NoError(t, err) })
+}
+
+func TestStandbyFollowsNewEpochOnceItsLostEntriesAreRestored(t *testing.T) {
+	repository := &mockRepository{epoch: 1, state: &ledger.State{}}
+	active := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
+	revokeKey := func(ski model.SKI) {
+		entry := ledger.Entry{Kind: ledger.KindKeyRevoked, Member: testASN, SKI: ski, Cause: ledger.CauseEmergency}
+		require.NoError(t, active.Commit(t.Context(), entry))
+	}
+	revokeKey(model.SKI{1})
+	path := filepath.Join(t.TempDir(), "ledger")
+	standby := startFollower(t, repository, path)
+	repository.loseEntries()
+	pollWithoutLease(t, standby)
+	require.True(t, standby.GetView().IsKeyRevoked(testASN, model.SKI{1}))
+
+	revokeKey(model.SKI{2})
+	pollWithoutLease(t, standby)
+	repository.loseEntries()
+	startFollower(t, repository, path)
+	require.True(t, repository.state.IsKeyRevoked(testASN, model.SKI{1}))
+	require.True(t, repository.state.IsKeyRevoked(testASN, model.SKI{2}))
+}
+
+func TestPredictedViewHasLostAndLaterEntries(t *testing.T) {
+	repository := &mockRepository{epoch: 1, state: &ledger.State{}}
+	standby := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
+	quarantineRouter(t, standby, "r1")
+	repository.loseEntries()
+	quarantineRouter(t, startFollower(t, repository, filepath.Join(t.TempDir(), "ledger")), "r2")
+	pollWithoutLease(t, standby)
+	view := standby.PredictRestoredView()
+	require.True(t, isQuarantined(view.State, "r1") && isQuarantined(view.State, "r2"))
+	require.Equal(t, repository.state.GetPosition(), view.LastEntryPosition)
+	require.False(t, isQuarantined(repository.state, "r1"))
+}
