@@ -3,10 +3,12 @@ package anchor
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki"
@@ -139,5 +141,27 @@ func TestTakeoverMergesUnpublishedChangeOfReplacedKey(t *testing.T) {
 		require.Len(t, s.published, 1)
 		require.Equal(t, getListTimes(latest), getListTimes(s.findPublished(rolled.SKI)))
 		require.Equal(t, latest.NotAfter, s.findPublished(rolled.SKI).NotAfter)
+	}
+}
+
+func TestRevokedSerialOfSuccessorDoesNotWithdrawRolledMember(t *testing.T) {
+	const asn = 64500
+	for _, isNextKeyStaged := range []bool{false, true} {
+		s := newSimulation(t, 0, map[string]int{})
+		returning := &s.hosts[1]
+		returning.directory.current[asn] = s.enrolMember(asn, s.active)
+		s.runDaemon(0)
+		rolled := s.completeRollover(asn)
+		if isNextKeyStaged {
+			s.advanceRollover(asn)
+			s.runDaemon(0)
+		}
+		s.crl.AddSerial(publisher.FormatSerial(rolled.SerialNumber), s.now, rolled.NotAfter)
+		delete(s.published, ca.FormatCertificateName(rolled))
+		readBack := publisher.ReadBack{Certificates: s.published, RevokedCACertificates: []*rpki.Certificate{rolled}, Revocations: s.crl}
+		s.active, s.members = returning, newMemberSet(readBack, time.Hour)
+		s.runDaemon(0)
+		require.NotNil(t, s.findPublished(rolled.SKI))
+		require.NotNil(t, s.findPublished(s.rollovers[asn].next.SKI))
 	}
 }

@@ -25,7 +25,9 @@ type memberSet struct {
 	// successors holds the second certificate of each member that is replacing its CA key (RFC 6489).
 	successors     map[uint32]*rpki.Certificate
 	revokedSerials publisher.RevocationSet
-	removals       removalGate
+	// revokedPublished is publisher.ReadBack.RevokedCACertificates.
+	revokedPublished []*rpki.Certificate
+	removals         removalGate
 }
 
 // memberInputs is everything from which a memberSet follows.
@@ -67,6 +69,7 @@ func newMemberSet(readBack publisher.ReadBack, removalTimeout time.Duration) *me
 	s := &memberSet{
 		current: map[uint32]*rpki.Certificate{}, successors: map[uint32]*rpki.Certificate{},
 		revokedSerials: maps.Clone(readBack.Revocations), removals: removalGate{timeout: removalTimeout},
+		revokedPublished: slices.Clone(readBack.RevokedCACertificates),
 	}
 	for _, certificate := range readBack.Certificates {
 		switch asn := ca.GetMemberASN(certificate); {
@@ -93,6 +96,9 @@ func (s *memberSet) applyInputs(in memberInputs) (next memberCertificates, err e
 		}
 	}
 	s.removeEndedKeys(in, &next)
+	for _, certificate := range s.revokedPublished {
+		err = errors.Join(err, s.reissueRolledCertificate(in, certificate))
+	}
 	unused, storedErr := s.applyDirectory(in, &next)
 	err = errors.Join(err, storedErr)
 	for asn, successor := range s.successors {
@@ -120,6 +126,29 @@ func (s *memberSet) restorePreviousKey(in memberInputs, rollover keyRollover) {
 	if !in.isKeyEnded(stored) && !in.hasWrongDates(stored) && !s.revokedSerials.HasCertificate(stored) && !s.isOutdated(in, asn, stored) {
 		s.current[asn], s.successors[asn] = stored, published
 	}
+}
+
+// reissueRolledCertificate gives published a new serial number if another host has finished the rollover to its key,
+// and the directory has only the member's certificate for the previous key. Its withdrawal would revoke the member.
+func (s *memberSet) reissueRolledCertificate(in memberInputs, published *rpki.Certificate) error {
+	asn := ca.GetMemberASN(published)
+	stored, successor := in.stored.current[asn], s.current[asn]
+	if successor != nil && !isSuccessorCertificate(published, successor) {
+		return nil
+	}
+	if stored == nil || stored.GetEnrolmentSKI() != published.GetEnrolmentSKI() || !in.isKeyEnded(stored) ||
+		in.isKeyEnded(published) || in.stored.hasRevokedKey(published) || in.hasWrongDates(published) {
+		return nil
+	}
+	reissued, err := in.issueCertificate(published, published.GetCATemplate())
+	if err != nil {
+		return err
+	}
+	s.current[asn] = reissued
+	if successor != nil {
+		s.successors[asn] = successor
+	}
+	return nil
 }
 
 // removeEndedKeys withdraws each key that the ledger has revoked or replaced.

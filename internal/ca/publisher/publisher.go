@@ -54,6 +54,8 @@ type Record struct {
 type ReadBack struct {
 	// Certificates maps file names to the unrevoked router or CA certificates of this CA's keys.
 	Certificates map[string]*rpki.Certificate
+	// RevokedCACertificates holds the published CA certificates that Revocations lists, because a recovery has lost their withdrawal.
+	RevokedCACertificates []*rpki.Certificate
 	// Revocations holds every revocation that the CRL or the CA's disk lists.
 	Revocations RevocationSet
 	// Record is the content of the member record, or empty.

@@ -204,6 +204,8 @@ func (p *Publisher) readBack(ctx context.Context) (ReadBack, error) {
 	for name, file := range point.objects {
 		if c := file.certificate; c != nil && (c.IsCA || c.IsRouter) && !p.state.Revocations.HasCertificate(c) {
 			readBack.Certificates[name] = c
+		} else if c != nil && c.IsCA {
+			readBack.RevokedCACertificates = append(readBack.RevokedCACertificates, c)
 		}
 	}
 	return readBack, nil
