@@ -8,5 +8,7 @@ Fix: it stores the first key that has a published certificate.
 
 Tests: `TestStandbySkipsUnpublishedKeyOfLostRollover`, `TestStandbyAnchorStoresCertificateDespiteKeyOfLostRollover`. Cost: none.
 
-Open: a standby that holds the lost key's certificate stores no later one, because the ledger never ends that key. After a second recovery
-it returns the member to that key. `knownissues/scripts/standby-keeps-lost-ca-certificate` shows it, and also needs a fix of 422 to pass.
+A standby that held the lost key's certificate still stored no later one, and returned the member to that key after a second recovery.
+It now replaces a certificate whose key is unpublished with that of a published key that the ledger has certified after its issue.
+Test: `TestStandbyReplacesCertificateOfLostRolloverOnlyWithLaterKey`.
+Cost: while a member stages a key, a standby reads the publication point after each change of the ledger.

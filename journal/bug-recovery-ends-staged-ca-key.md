@@ -12,5 +12,6 @@ Test: `TestLaterCertificateOfPreviousKeyDoesNotEndStagedKey` for the second case
 `TestRecoveredCertificateWithRevokedSerialDoesNotEndStagedKey` for the first.
 Cost: one request for each read-back.
 
-Open: in the second case the returning host publishes only the successor, so the staging period ends at once. The member's routes are not
-valid while its CA is down. `knownissues/scripts/recovery-ends-ca-staging-early` shows it.
+In the second case the returning host still published only the successor, so the staging period ended at once. `restorePreviousKey` now takes
+the previous key's certificate from the directory while the rollover is in progress and the ledger has not ended that key.
+The first of the tests checks that too.

@@ -11,3 +11,8 @@ Test: `TestCertificateOfLostRolloverDoesNotReplaceLaterKey`. Cost: a `certify --
 
 Until the member repeats its rollover, a takeover still returns it to the lost key: the standby's ledger copy ends the earlier one.
 Its routes are not valid while its CA is down. That stays open, as `knownissues/scripts/takeover-returns-to-lost-ca-key`.
+
+Failed attempt: the takeover restored no `ca_key_replaced`, and ignored the `.revoked` file of a published key. That script passed, but those of
+363 and 398 failed: after a recovery without the active host, a member that had destroyed its first key stayed at `ca_not_certified`.
+The attempt also keeps a key certified whose revocation was acknowledged, perhaps after a leak. The recovered repository has the member's objects
+only under that key, so no trust anchor can both end it and keep the routes valid without the member's CA. The attempt was undone.
