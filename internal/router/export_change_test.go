@@ -158,6 +158,25 @@ func TestLearnedDefaultRouteReplacesTheOriginatedOneWithoutAWithdrawal(t *testin
 	legacy.waitForRoutes(0, nil)
 }
 
+func TestOwnDefaultRoutesAreWithdrawnAfterTheTableThatReplacesThem(t *testing.T) {
+	const routeCount = 5000
+	h := newHarness(t, time.Minute)
+	h.config.Peers[2].DefaultOriginate, h.config.Peers[2].ExportAllow = true, []string{"192.0.2.0/24"}
+	upstream, signed, legacy := h.startFabric()
+	upstream.announceUnsigned(0, routeCount)
+	signed.waitForRoutes(routeCount, nil)
+	legacy.waitForRoutes(2, nil)
+	h.config.Peers[2].DefaultOriginate, h.config.Peers[2].ExportAllow = false, nil
+	require.NoError(t, h.reloadConfig())
+	waitForValue(t, "withdrawal count", 2, func() int { return readField(legacy, &legacy.withdrawalCount) })
+	legacy.waitForRoutes(routeCount, nil)
+	legacy.mutex.Lock()
+	defer legacy.mutex.Unlock()
+	for _, updateNumber := range legacy.updateNumbers {
+		require.LessOrEqual(t, updateNumber, legacy.updateCount-2)
+	}
+}
+
 func TestRouteThatExceedsTheMessageSizeIsNotCountedAsAdvertised(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	h.config.PrependCount = MaxPrependCount

@@ -1,6 +1,9 @@
 package egress
 
 import (
+	"math"
+
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -10,15 +13,38 @@ import (
 type defaultRoutes struct {
 	// isPending means that they must be announced or withdrawn, and isSending that the writer is doing so.
 	isPending, isSending bool
+	// isEnding means that their withdrawal waits for the routes that may replace them, and isMarked that
+	// outputQueue.defaultReplacements holds those.
+	isEnding, isMarked bool
 }
 
 // isDefaultPending reports whether other routes must wait, because one of them may be the table's default route.
 func (s *Sender) isDefaultPending() bool { return s.defaults.isPending || s.defaults.isSending }
 
 func (d *defaultRoutes) setExport(previous, current *policy.Export) {
-	d.isPending = d.isPending || previous.OriginatesDefault() != current.OriginatesDefault()
+	d.isEnding, d.isMarked = !current.OriginatesDefault() && (d.isEnding || d.isPending || previous.OriginatesDefault()), false
+	d.isPending = current.OriginatesDefault() && (d.isPending || !previous.OriginatesDefault())
 	for family := bgp.Family(0); family < bgp.FamilyCount && current.OriginatesDefault() && !d.isPending; family++ {
 		d.isPending = !haveEqualResults([2]*policy.Export{previous, current}, [2]policy.Decision{}, new(policy.NewDefaultAttributes()), family)
+	}
+}
+
+// advanceDefaultWithdrawal makes the withdrawal pending once the changes of the reload that requires it are dequeued.
+func (s *Sender) advanceDefaultWithdrawal() {
+	if s.defaults.isEnding && !s.defaults.isMarked && s.queue.uncompared.Len() == 0 && !s.isPaused() {
+		s.copyLoggedChanges(math.MaxInt, math.MaxInt)
+		s.queue.markDefaultReplacements()
+		s.defaults.isMarked = true
+	}
+	if s.defaults.isMarked && s.queue.defaultReplacements.Len() == 0 {
+		s.defaults = defaultRoutes{isPending: true}
+	}
+}
+
+// signalDefaultWithdrawal follows each dequeue. It wakes the writer for advanceDefaultWithdrawal.
+func (s *Sender) signalDefaultWithdrawal() {
+	if s.defaults.isMarked && s.queue.defaultReplacements.Len() == 0 {
+		notify.Send(s.signal)
 	}
 }
 

@@ -125,6 +125,7 @@ func (s *Sender) dequeueBatch(tx *rib.ReadTx, selected lane) *batch {
 	}
 	s.queue.restoreBlocked(selected)
 	s.signalDrainedQueues()
+	s.signalDefaultWithdrawal()
 	if len(b.write.words) == 0 {
 		defer pools.writes.Put(b.write)
 		b.free()

@@ -68,6 +68,8 @@ type outputQueue struct {
 	uncompared rib.Set
 	// firstTable holds the queued prefixes that End-of-RIB must follow.
 	firstTable rib.Set
+	// defaultReplacements holds the queued prefixes that the withdrawal of the router's own default routes must follow.
+	defaultReplacements rib.Set
 	// awaitedChanges holds the queued prefixes for which the current pass of a changeBarrier waits.
 	awaitedChanges rib.Set
 	// blocked holds the unwritten prefixes that findNext has taken out of a lane.
@@ -110,6 +112,12 @@ func (q *outputQueue) addTable(limit rib.Index) { q.lanes[laneBulk].AddBelow(lim
 func (q *outputQueue) markFirstTable() {
 	q.firstTable.AddSet(&q.lanes[laneUrgent])
 	q.firstTable.AddSet(&q.lanes[laneBulk])
+}
+
+// markDefaultReplacements is markFirstTable for defaultReplacements.
+func (q *outputQueue) markDefaultReplacements() {
+	q.defaultReplacements.AddSet(&q.lanes[laneUrgent])
+	q.defaultReplacements.AddSet(&q.lanes[laneBulk])
 }
 
 // markAwaitedChanges adds the queued changes to advertised routes to awaitedChanges.
@@ -277,6 +285,7 @@ func (q *outputQueue) dequeue(word setWord, relevant uint64) dequeuedWord {
 	q.lanes[laneRetiredKey].RemoveWord(index, mask)
 	q.postponed.RemoveWord(index, mask)
 	q.firstTable.RemoveWord(index, mask)
+	q.defaultReplacements.RemoveWord(index, mask)
 	q.awaitedChanges.RemoveWord(index, mask)
 	q.unwritten.AddWord(index, mask&relevant)
 	changed := q.lanes[laneUrgent].RemoveWord(index, mask) | q.lanes[laneBulk].RemoveWord(index, mask)

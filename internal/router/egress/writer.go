@@ -99,6 +99,7 @@ func (s *Sender) planWork(tx *rib.ReadTx, freeWindow int) (work writerWork) {
 	if s.workerCount == 0 && s.countBulk() == 0 {
 		s.session.RestartWindow()
 	}
+	s.advanceDefaultWithdrawal()
 	// Default routes and End-of-RIB must follow the earlier batches, so no more are started meanwhile.
 	isIdle := len(s.writes) == 0 && !s.isPaused()
 	if isIdle && s.defaults.isPending {
