@@ -125,7 +125,6 @@ func (r *router) applyConfig(next *loadedConfig) error {
 		r.storeOriginateFile(next)
 	}
 	p256.SetTableBudget(cmp.Or(int(next.KeyTableMiB)<<20, p256.DefaultTableBudget))
-	r.viewClient.SetCaches(next.Caches, next.ROASources...)
 	if next.signingKey != nil {
 		r.signing.signer.SetConfiguredKey(next.signingKey)
 		r.applyKeyChange()
@@ -135,6 +134,7 @@ func (r *router) applyConfig(next *loadedConfig) error {
 		r.logger.Warn("cannot store the names and addresses of drained and shut-down peers", "error", err)
 	}
 	defer r.pauseChangedExports(previous, next)()
+	r.viewClient.SetCaches(next.Caches, next.ROASources...)
 	r.table.SetPreferSignedAfterLength(next.PreferSigned == PreferSignedAfterPathLength)
 	r.applyPeers(next.Peers)
 	importerPolicy, _ := next.GetImporterPolicy().Bind(policy.Session{})

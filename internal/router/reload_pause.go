@@ -12,7 +12,7 @@ import (
 // This file keeps a reload from exporting routes that result from a mix of two configurations.
 
 // pauseChangedExports pauses the UPDATEs to each peer whose export policy differs in next, if next also changes the
-// table's routes. If it changes them in several steps, all peers and the kernel's routes are paused.
+// table's routes or the sources of ROAs. If it changes them in several steps, all peers and the kernel's routes are paused.
 // The pause also delays withdrawals of revoked routes, so it ends after a quarter of a cycle at the latest.
 func (r *router) pauseChangedExports(previous, next *loadedConfig) (resume func()) {
 	settings := map[SessionConfig]*PeerConfig{}
@@ -21,6 +21,10 @@ func (r *router) pauseChangedExports(previous, next *loadedConfig) (resume func(
 	}
 	stepCount := 0
 	if !slices.Equal(previous.originations, next.originations) {
+		stepCount++
+	}
+	changesROASources := !slices.Equal(previous.Caches, next.Caches) || !slices.Equal(previous.ROASources, next.ROASources)
+	if changesROASources {
 		stepCount++
 	}
 	changedSources, allSources := map[*rib.Source]bool{}, map[*rib.Source]bool{}
@@ -59,6 +63,9 @@ func (r *router) pauseChangedExports(previous, next *loadedConfig) (resume func(
 	})
 	timer := time.AfterFunc(time.Until(deadline), resumeOnce)
 	return func() {
+		if changesROASources {
+			r.views.waitForOrigins(deadline)
+		}
 		timer.Stop()
 		resumeOnce()
 	}

@@ -8,6 +8,9 @@ import (
 
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/rtr"
+	"pathseal.example/pathseal/internal/rpki/rtr/rtrtest"
 )
 
 func TestReloadThatRenamesACommunityInImportAndExportPoliciesLeaksNoRoute(t *testing.T) {
@@ -56,4 +59,28 @@ func TestReloadThatRenumbersTwoLocalPreferencesWithdrawsNoRoute(t *testing.T) {
 	customer.announceUnsigned(routeCount, routeCount+1)
 	observer.waitForRoutes(routeCount+1, nil)
 	require.Zero(t, readField(observer, &observer.withdrawalCount))
+}
+
+func TestReloadThatAddsOrRemovesAROASourceWithItsRuleWithdrawsNoRoute(t *testing.T) {
+	const routeCount = 10_000
+	h := newHarness(t, time.Hour)
+	source, err := rtrtest.StartCache(rtr.ServerOptions{})
+	require.NoError(t, err)
+	t.Cleanup(source.Close)
+	source.SetData(nil, coveringROAs)
+	h.config.Policies = []policy.Config{{Name: "covered", Rules: []policy.RuleConfig{{OriginState: "not-found", Action: "reject"}}}}
+	upstream, _, legacy := h.startFabric()
+	upstream.announceStripped(0, routeCount, h.originKey, h.upstreamKey)
+	legacy.waitForRoutes(routeCount, nil)
+	for _, policies := range []*[]string{&h.config.Peers[2].ExportPolicies, &h.config.Peers[0].ImportPolicies} {
+		*policies, h.config.ROASources = []string{"covered"}, []view.ROASourceConfig{{Address: source.Address}}
+		require.NoError(t, h.reloadConfig())
+		h.waitForEmptyQueues()
+		*policies, h.config.ROASources = nil, nil
+		require.NoError(t, h.reloadConfig())
+		h.waitForEmptyQueues()
+	}
+	upstream.announceUnsigned(routeCount, routeCount+1)
+	legacy.waitForRoutes(routeCount+1, nil)
+	require.Zero(t, readField(legacy, &legacy.withdrawalCount))
 }

@@ -89,6 +89,7 @@ func (a *viewApplier) runRevalidations(ctx context.Context) {
 			continue
 		}
 		a.revalidateForView(work)
+		a.revalidatedOrigins.Store(work.current.origins)
 		work.markFinished()
 		if next := work.current.view; next != reported.view {
 			a.onApplied(next)

@@ -40,6 +40,9 @@ type viewApplier struct {
 	delayed                   delayedRevalidations
 	// isRecordedFresh is what the transition log last said of the view.
 	isRecordedFresh atomic.Bool
+	// revalidatedOrigins is what the table and the exports reflect, apart from the routes of delayed receivers.
+	revalidatedOrigins atomic.Pointer[view.Origins]
+	hasStopped         atomic.Bool
 }
 
 func (a *viewApplier) initialize() {
@@ -48,6 +51,7 @@ func (a *viewApplier) initialize() {
 	a.delayed.queues = map[*ingress.Receiver]*revalidationQueue{}
 	a.snapshot.Store(&validationSnapshot{cycle: a.cycle, origins: a.client.GetOrigins(), retainedKeys: &a.retainedKeys})
 	a.appliedSnapshot.Store(a.getSnapshot())
+	a.revalidatedOrigins.Store(a.getSnapshot().origins)
 }
 
 // getSnapshot returns what new routes are validated against. That does not change during a transaction of the caller.
@@ -57,6 +61,7 @@ func (a *viewApplier) getSnapshot() *validationSnapshot { return a.snapshot.Load
 func (a *viewApplier) getAppliedSnapshot() *validationSnapshot { return a.appliedSnapshot.Load() }
 
 func (a *viewApplier) followViews(ctx context.Context) error {
+	defer a.hasStopped.Store(true)
 	var client sync.WaitGroup
 	defer client.Wait()
 	client.Go(func() { a.client.Run(ctx) })
@@ -72,6 +77,21 @@ func (a *viewApplier) followViews(ctx context.Context) error {
 		next, origins := a.client.GetState()
 		if current := a.getSnapshot(); next != current.view || origins != current.origins {
 			a.applyView(ctx, next, origins)
+		}
+	}
+}
+
+// waitForOrigins returns once the table and the exports reflect the client's ROAs, or at deadline.
+// A source that has not answered yet gets a refresh timeout to do so.
+func (a *viewApplier) waitForOrigins(deadline time.Time) {
+	const pollInterval = 5 * time.Millisecond
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	for start := clock.Now(); !a.hasStopped.Load() && clock.Sleep(ctx, pollInterval); {
+		origins := a.client.GetOrigins()
+		if origins == a.revalidatedOrigins.Load() && (origins.IsSynchronized || clock.Now()-start >= a.cycle.RefreshTimeout()) {
+			a.delayed.waitUntilFinished(ctx)
+			return
 		}
 	}
 }
