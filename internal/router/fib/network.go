@@ -192,23 +192,29 @@ func (n *network) lookUpKernelRoute(nextHop policy.NextHop) (result resolution, 
 	if !nextHop.UsesDefaultRoute {
 		minLength = 1
 	}
+	// A throw route hides the remaining routes of its table, and the BGP routes shorter than throwLength.
+	var skippedTables []uint32
+	throwLength := 0
 	for prefix, paths := range n.routes.Supernets(netip.PrefixFrom(address, address.BitLen())) {
 		for _, via := range n.expandObjects(paths) {
 			gateway := n.newGateway(address, via)
 			switch {
 			case via.routeType == unix.RTN_LOCAL, via.routeType == unix.RTN_BROADCAST, via.routeType == unix.RTN_ANYCAST:
 				return resolution{}, 0
-			case prefix.Bits() < minLength, via.isExpired():
+			case prefix.Bits() < minLength, via.isExpired(), slices.Contains(skippedTables, via.table):
 			case isConfined && (via.interfaceIndex != nextHop.Interface || via.gateway.IsValid()):
+			case via.routeType == unix.RTN_THROW:
+				skippedTables = append(skippedTables, via.table)
+				throwLength = max(throwLength, getPrecedingLength(prefix, via))
 			case via.routeType != unix.RTN_UNICAST:
-				return resolution{isIndirect: true}, getPrecedingLength(prefix, via)
+				return resolution{isIndirect: true}, max(throwLength, getPrecedingLength(prefix, via))
 			case gateway != Gateway{}:
 				result = resolution{gateway: gateway, isIndirect: via.gateway.IsValid(), usesDeletedRoute: via.isDeleted()}
-				return result, getPrecedingLength(prefix, via)
+				return result, max(throwLength, getPrecedingLength(prefix, via))
 			}
 		}
 	}
-	return resolution{isIndirect: !isConfined}, minLength
+	return resolution{isIndirect: !isConfined}, max(throwLength, minLength)
 }
 
 func getPrecedingLength(prefix netip.Prefix, via path) int {

@@ -122,6 +122,27 @@ func TestReplacedRouteDoesNotResolveItsReplacement(t *testing.T) {
 	}
 }
 
+func TestThrowRouteEndsTheLookupOnlyInItsTable(t *testing.T) {
+	h := createTestHost(t)
+	h.table = 100
+	h.addKernelRoute("198.51.0.0/16", "10.0.1.2")
+	for _, route := range []*netlink.Route{
+		{Table: 100, Dst: h.parseAddress("198.51.96.0/20").IPNet, Gw: h.parseAddress("10.0.2.2/32").IP},
+		{Table: 100, Dst: h.parseAddress("198.51.100.0/24").IPNet, Type: unix.RTN_THROW},
+		{Dst: h.parseAddress("198.51.100.128/25").IPNet, Type: unix.RTN_THROW},
+	} {
+		require.NoError(t, netlink.RouteAdd(route))
+	}
+	require.Equal(t, "10.0.1.2", h.findGateway("198.51.100.1").Address.String())
+	require.Zero(t, h.findGateway("198.51.100.129"))
+	for bgpPrefix, expected := range map[string]string{"198.51.100.0/23": "10.0.1.2", "198.51.100.0/25": "10.0.2.9"} {
+		result := h.resolveNextHop(parseNextHop("198.51.100.1"), func(prefix bgp.Prefix) []policy.NextHop {
+			return map[string][]policy.NextHop{bgpPrefix: {parseNextHop("10.0.2.9")}}[prefix.Netip().String()]
+		})
+		require.Equal(t, expected, result.gateway.Address.String(), bgpPrefix)
+	}
+}
+
 func TestReloadKeepsIPv6RoutesWhileTheRouterWrites(t *testing.T) {
 	h := createTestHost(t)
 	kernel := testutil.Must(openKernelTable(unix.RT_TABLE_MAIN))
