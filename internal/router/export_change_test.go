@@ -192,6 +192,37 @@ func TestRouteThatExceedsTheMessageSizeIsNotCountedAsAdvertised(t *testing.T) {
 	legacy.waitForRoutes(2, nil)
 }
 
+func TestSignatureLengthsDoNotDecideWhetherARouteIsSentSigned(t *testing.T) {
+	const routeCount = 40
+	h := newHarness(t, time.Hour)
+	upstream, signed, _ := h.startFabric()
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(1, h.key)
+	const attributeHeaderLength = 4
+	freeLength := bgp.MaxMessageLength - bgp.HeaderLength - len(signed.getRoute(0).message) - attributeHeaderLength
+	signedCounts := map[int]bool{}
+	for start, length := 1, freeLength-12; length <= freeLength+12; start, length = start+routeCount, length+1 {
+		transitive := append([]byte{0xd0, 200, byte(length >> 8), byte(length)}, make([]byte, length)...)
+		for offset, path := range signPaths(start, start+routeCount, h.originKey, h.upstreamKey) {
+			attributes := bgp.Attributes{BGPsecPath: bgpsec.AppendPath(nil, path), Transitive: transitive}
+			upstream.send(upstream.encodeAnnouncements(nil, attributes, makePrefix(start+offset)))
+		}
+		waitForValue(t, "route count", start+routeCount, func() int {
+			signed.mutex.Lock()
+			defer signed.mutex.Unlock()
+			return len(signed.routes)
+		})
+		signedCount := 0
+		for offset := range routeCount {
+			if signed.getRoute(start+offset).ski == h.key.ski {
+				signedCount++
+			}
+		}
+		signedCounts[signedCount] = true
+	}
+	require.Equal(t, map[int]bool{0: true, routeCount: true}, signedCounts)
+}
+
 // The import policy gives two unsigned routes a path each, and so two groups in one batch. The export policy splits the
 // single path of two own prefixes into two groups, which reuse those.
 func TestReflectedOwnPrefixIsNotMarkedAfterUnsignedRoutes(t *testing.T) {

@@ -154,6 +154,11 @@ func AppendPath(dst []byte, path Path) []byte {
 	return dst
 }
 
+// ComputeMaxPathLength returns the length of AppendPath's value for hopCount hops with signatures of the maximum length.
+func ComputeMaxPathLength(hopCount int) int {
+	return 2 + blockHeaderLength + hopCount*(secureSegmentLength+skiLength+2+p256.MaxDERLength)
+}
+
 func appendSecureSegment(dst []byte, hop *Hop) []byte {
 	return binary.BigEndian.AppendUint32(append(dst, hop.PCount, hop.Flags), hop.ASN)
 }

@@ -91,7 +91,8 @@ func (b *batch) getSignedPath(route *signedRoute) bgpsec.Path {
 	return bgpsec.Path{Hops: hops, Signatures: b.signatures[route.signatureOffset:][:len(hops)]}
 }
 
-// encodeSigned sends a route unsigned if its signatures do not fit in a message.
+// encodeSigned sends a route unsigned unless it fits in a message with signatures of the maximum length,
+// so that no re-sign changes the result.
 func (b *batch) encodeSigned(routes []signedRoute) {
 	b.encodeResigns(routes)
 	for index := range routes {
@@ -102,7 +103,10 @@ func (b *batch) encodeSigned(routes []signedRoute) {
 		group := &b.groups[route.group]
 		prefixes := []bgp.Prefix{route.prefix}
 		b.path = bgpsec.AppendPath(b.path[:0], b.getSignedPath(route))
-		if !b.appendUpdates(group, nil, b.path, prefixes) {
+		start := len(b.write.messages)
+		maxLength := b.sender.session.Encoding.GetMaxMessageLength() - (bgpsec.ComputeMaxPathLength(len(group.Hops)) - len(b.path))
+		if !b.appendUpdates(group, nil, b.path, prefixes) || len(b.write.messages)-start > maxLength {
+			b.write.messages = b.write.messages[:start]
 			b.encodeUnsigned(group, prefixes)
 		}
 	}
