@@ -262,6 +262,9 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 			member.CAKeys = removeSKI(member.CAKeys, entry.SKI)
 			e.endEnrolment(member, entry)
 			member.EnrolmentSKI = entry.EnrolmentSKI
+			if member.Certification.IsSet() {
+				member.FormerCertifications = append(slices.Clip(member.FormerCertifications), member.Certification)
+			}
 			member.Certification = newDecision(entry)
 			member.OriginsEnd = Decision{}
 			member.EntryCount = 1

@@ -162,6 +162,8 @@ type Member struct {
 	EnrolmentSKI  model.SKI   `json:"enrolment_ski,omitzero"`
 	Certification Decision    `json:"certification,omitzero"`
 	CAKeys        []model.SKI `json:"ca_keys,omitempty"`
+	// FormerCertifications has the earlier values of Certification, the oldest first.
+	FormerCertifications []Decision `json:"-"`
 	// Revocations lists the revocations of the member, the oldest first. It may have enrolled again since.
 	Revocations []Decision `json:"revocations,omitempty"`
 	// RepeatedRevocationPositions identifies those of Revocations whose enrolment was revoked already.

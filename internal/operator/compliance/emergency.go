@@ -172,11 +172,11 @@ func describeRollover(emergency *ledger.Emergency, key *ledger.Key, member ledge
 }
 
 // findEndOfEnrolment returns the first revocation or new enrolment of member after position, if there is one.
-func findEndOfEnrolment(member ledger.Member, position uint64) ledger.Decision {
-	for _, decision := range append(slices.Clip(member.Revocations), member.Certification) {
-		if decision.Position > position {
-			return decision
+func findEndOfEnrolment(member ledger.Member, position uint64) (end ledger.Decision) {
+	for _, decision := range append(slices.Concat(member.Revocations, member.FormerCertifications), member.Certification) {
+		if decision.Position > position && (!end.IsSet() || decision.Position < end.Position) {
+			end = decision
 		}
 	}
-	return ledger.Decision{}
+	return end
 }

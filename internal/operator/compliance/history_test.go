@@ -228,6 +228,36 @@ func TestNewEnrolmentHidesNoRevocationBeforeTheLedger(t *testing.T) {
 	require.True(t, h.buildReport(getDay(6), time.Time{}).Compliant)
 }
 
+// enrolMember certifies the CA key with the given index as a new enrolment.
+func (h *history) enrolMember(t *testing.T, delay time.Duration, index byte) {
+	h.addEntry(delay, index, ledger.Entry{Kind: ledger.KindMemberCertified, EnrolmentSKI: model.SKI{index}, Basis: h.state.GetPosition()})
+	require.Equal(t, model.SKI{index}, h.state.GetMember(memberASN).EnrolmentSKI)
+}
+
+func TestLaterEnrolmentExtendsNoRevocationBeforeTheLedger(t *testing.T) {
+	ski := model.SKI{0xcb}
+	for isImportedFirst, endedAt := range map[bool]time.Time{true: getDay(5), false: getDay(10)} {
+		h := newUpgradedHistory(ledger.Entry{Kind: ledger.KindMemberCertified, SKI: ski, EnrolmentSKI: ski, OccurredAt: getDay(5)})
+		if isImportedFirst { // Otherwise the ledger may also lack the history of the enrolment of day 5.
+			h.addEntry(0, 0, ledger.Entry{Kind: ledger.KindHistoryImported})
+		}
+		h.enrolMember(t, time.Hour, 0xcc)
+		h.addEntry(0, 0, ledger.Entry{Kind: ledger.KindHistoryImported})
+		report := h.buildReport(time.Time{}, time.Time{})
+		require.Equal(t, []time.Time{endedAt, endedAt}, []time.Time{report.Emergencies[0].EndedAt, report.Missing[0].To})
+	}
+}
+
+func TestEmergencyEndsAtTheFirstNewEnrolment(t *testing.T) {
+	h := newHistory(1)
+	h.addEntry(time.Minute, 1, emergencyRequest)
+	h.addEntry(time.Minute, 1, keyWithdrawal)
+	h.enrolMember(t, time.Minute, 0xcb)
+	h.addEntry(2*time.Hour, 1, emergencyFinish)
+	h.enrolMember(t, time.Hour, 0xcc)
+	h.requireOnlyEmergency(t, getDay(0).Add(time.Minute), getDay(0).Add(3*time.Minute), Compliant)
+}
+
 func TestRepeatedMemberRevocationHasNoRow(t *testing.T) {
 	h := newHistory(1)
 	h.addEntry(time.Minute, 0, memberRevocation)

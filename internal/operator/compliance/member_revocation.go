@@ -50,7 +50,7 @@ func listMemberRevocations(member ledger.Member, keysByEnrolmentEnd map[uint64][
 			entry.isUpperBound, entry.Note = true, noteUnrecordedRequest
 		case revocation.At.Before(summary.StartedAt) && len(keys) == 0:
 			entry.EndedAt = summary.StartedAt
-			if member.Certification.At.After(revocation.At) {
+			if findImporterCertification(member).At.After(revocation.At) {
 				entry.EndedAt = findEndOfImportedEnrolments(member, summary)
 			}
 			entry.isUpperBound, entry.Note = true, noteUnrecordedPublication
@@ -60,9 +60,19 @@ func listMemberRevocations(member ledger.Member, keysByEnrolmentEnd map[uint64][
 	return entries
 }
 
-// findEndOfImportedEnrolments returns the time by which the enrolments of member that preceded its current one or the ledger had ended.
+// findEndOfImportedEnrolments returns the time by which the enrolments of member before the importing one or the ledger had ended.
 func findEndOfImportedEnrolments(member ledger.Member, summary *ledger.Summary) time.Time {
-	return cmp.Or(clock.SelectEarliestSet(member.Certification.At, summary.StartedAt), summary.Time)
+	return cmp.Or(clock.SelectEarliestSet(findImporterCertification(member).At, summary.StartedAt), summary.Time)
+}
+
+// findImporterCertification returns the certification of the enrolment whose CA imported the history of member, or else the latest one.
+func findImporterCertification(member ledger.Member) ledger.Decision {
+	for _, certification := range slices.Backward(append(slices.Clip(member.FormerCertifications), member.Certification)) {
+		if certification.Position < member.HistoryImport.Position {
+			return certification
+		}
+	}
+	return member.Certification
 }
 
 // listEnrolmentGaps returns the period of the enrolments of member that were revoked before the ledger started.
