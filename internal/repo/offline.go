@@ -139,7 +139,7 @@ func useDirectory(directory string, use func(*store.Store, consensus.DiskState) 
 	if err == nil {
 		err = errors.Join(use(storage, disk), storage.Close())
 	}
-	return errors.Join(err, lock.Close())
+	return errors.Join(err, durable.ApplyDirectoryOwner(directory), lock.Close())
 }
 
 // replayLog applies every entry of disk. A stopped replica cannot tell which of them were acknowledged.

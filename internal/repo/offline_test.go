@@ -1,7 +1,9 @@
 package repo
 
 import (
+	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,4 +78,19 @@ func TestRecoverCountsTheReplicasOfAnEpochThatHasServed(t *testing.T) {
 		require.Equal(t, content.ReplicaNames, content.listLastServingReplicas(disk))
 		return nil
 	}))
+}
+
+func TestOfflineCommandsOfRootLeaveFilesToTheDirectoryOwner(t *testing.T) {
+	const serviceID = 65534
+	directory := t.TempDir()
+	if err := os.Chown(directory, serviceID, serviceID); err != nil || os.Geteuid() != 0 {
+		t.Skip("the test needs root")
+	}
+	require.NoError(t, Init(InitOptions{ReplicaNames: []string{"a"}, TrustAnchor: newTestAnchor().Certificate.Raw}, directory))
+	require.NoError(t, newRecoveryFunction(directory)("a"))
+	entries := testutil.Must(os.ReadDir(directory))
+	require.NotEmpty(t, entries)
+	for _, entry := range entries {
+		require.EqualValues(t, serviceID, testutil.Must(entry.Info()).Sys().(*syscall.Stat_t).Uid, entry.Name())
+	}
 }

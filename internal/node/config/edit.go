@@ -8,7 +8,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -90,9 +89,5 @@ func editFile(path, tableName string, edit func([]byte) ([]byte, error)) error {
 	if err != nil {
 		return err
 	}
-	if err := durable.WriteFile(path, text, info.Mode()); err != nil || os.Geteuid() != 0 {
-		return err
-	}
-	owner := info.Sys().(*syscall.Stat_t)
-	return os.Chown(path, int(owner.Uid), int(owner.Gid))
+	return durable.WriteFile(path, text, info.Mode())
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/iotest"
 )
@@ -44,5 +45,23 @@ func TestLockIsExclusiveUntilClosed(t *testing.T) {
 		if err := lock.Close(); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestFileThatRootReplacesKeepsItsOwner(t *testing.T) {
+	const serviceID = 65534
+	path := filepath.Join(t.TempDir(), "key.pem")
+	if err := WriteFile(path, []byte("first"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Chown(path, serviceID, serviceID); err != nil || os.Geteuid() != 0 {
+		t.Skip("the test needs root")
+	}
+	var status syscall.Stat_t
+	if err := errors.Join(WriteFile(path, []byte("second"), 0o600), syscall.Stat(path, &status)); err != nil {
+		t.Fatal(err)
+	}
+	if status.Uid != serviceID || status.Gid != serviceID {
+		t.Fatalf("owner is %d:%d, expected %d:%[3]d", status.Uid, status.Gid, serviceID)
 	}
 }

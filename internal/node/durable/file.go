@@ -10,11 +10,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // WriteFile atomically replaces path with data. When it returns nil, the
 // content and the directory entry are on stable storage. After an error or a
 // crash, path holds either its previous content or data, never a mixture.
+// A file that root replaces keeps its owner.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
 	return WriteStream(path, bytes.NewReader(data), mode)
 }
@@ -45,7 +47,11 @@ func installFile(path string, source io.Reader, mode fs.FileMode, install func(t
 		return fmt.Errorf("write %s: %w", path, errors.Unwrap(err))
 	}
 	_, err = io.Copy(file, source)
-	err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close())
+	err = errors.Join(err, file.Chmod(mode))
+	if owner := findOwnerAsRoot(path); owner != nil {
+		_ = file.Chown(int(owner.Uid), int(owner.Gid)) // A root without CAP_CHOWN must still be able to write.
+	}
+	err = errors.Join(err, file.Sync(), file.Close())
 	if err == nil {
 		err = install(file.Name(), path)
 	}
@@ -54,6 +60,37 @@ func installFile(path string, source io.Reader, mode fs.FileMode, install func(t
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return SyncDirectory(directory)
+}
+
+// findOwnerAsRoot returns the status of path if it exists and this process runs as root, and otherwise nil.
+func findOwnerAsRoot(path string) *syscall.Stat_t {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil
+	}
+	return info.Sys().(*syscall.Stat_t)
+}
+
+// ApplyDirectoryOwner gives the files in directory to its owner, if this process runs as root and that is another user.
+func ApplyDirectoryOwner(directory string) error {
+	owner := findOwnerAsRoot(directory)
+	if owner == nil || owner.Uid == 0 {
+		return nil
+	}
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	entries, err := fs.ReadDir(root.FS(), ".")
+	for _, entry := range entries {
+		if entry.Type().IsRegular() {
+			_ = root.Lchown(entry.Name(), int(owner.Uid), int(owner.Gid)) // As in installFile.
+		}
+	}
+	return errors.Join(err, root.Close())
 }
 
 func formatTemporaryPattern(name string) string { return "." + name + ".tmp*" }
