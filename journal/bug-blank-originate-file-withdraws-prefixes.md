@@ -14,5 +14,9 @@ file is still only logged.
 
 **Cost.** The new file `originate-file.v1`, written when the list changes.
 
-**What remains.** Without a copy the prefixes are withdrawn: [the script](../knownissues/scripts/blank-originate-file-without-copy). The router then has
-no list of them, and peers do not send a router its own routes. Withholding End-of-RIB would only postpone the withdrawal until their retention ends.
+**What remains.** Without a copy the prefixes are withdrawn: [the script](../knownissues/scripts/blank-originate-file-without-copy). No router can avoid that.
+v0.2.0 was run with each of two different prefixes and with a blank file, and left three identical data directories. Once the file is blank, the next
+start has the same input in all three cases: peers need not return a router's own routes, a ROA says only what may be originated, and the transition log is optional.
+So whatever it advertises is wrong in at least two of them. Withholding End-of-RIB would only postpone the withdrawal until the peers' retention ends.
+
+**Attempt.** A build refused such a restart. In the script it then opened no session, so its peers get neither its prefixes nor its transit routes. The change was dropped.

@@ -10,6 +10,10 @@ BIRD then lost nothing in one of two runs. In the other it lacked the route for 
 The script now forces that order: the dial arrives after BIRD's new session, and BIRD takes the connection itself for a second restart.
 
 **Given up.** The harm is done before any message identifies the speaker. A peer that does not listen and a waiting FRR look alike until they
-are dialled. Storing which peers had graceful restart would exclude only some of the former, and none at the upgrade; that was not built.
+are dialled.
+
+**Attempt.** A build stored which peers had offered graceful restart, and dialled only those. The script passed, and a passive FRR got its session back at once.
+With such a record for the collector too, BIRD lacked the route for 9.5 s as before. The record is also missing at the upgrade and after a failed write, when the router
+must choose between this bug and bug 285. It would add a stored format and a write for each new peer without ending the bug, so it was dropped.
 
 The expected-failure test is [its script](../knownissues/scripts/passive-dial-resets-peer-at-second-address).

@@ -8,4 +8,6 @@ A model tester found it. The session returned after 117 s.
 
 **Test.** `TestRebootedRouterDialsOnlyPassivePeersWithTheirOwnEndpoint`.
 
-**Cost.** None. A router with a new data directory still does not dial, so FRR then returns after its restart timer.
+**Cost.** None. A router with a new data directory still does not dial, so FRR then returns after its restart timer:
+after 17 s with 15 s of it left. That breaks no promise. It is a first start, for which the manual says that `passive` peers are not dialled, and at which the router claims
+no forwarding state, so RFC 4724 has the peer drop the retained routes whenever the session returns.

@@ -15,3 +15,4 @@ advertises no learned route.
 
 **Remainder, not shown.** No trigger was found for the refusal of one prefix. A provider announced 20 special or local prefixes, and 20 that had
 a foreign route with the router's metric, of ten kinds in both families. The kernel had all 32 that the router advertised. A lack of memory was not tried.
+For such a refusal the manual promises the alarm and a retry every 30 s, not a withdrawal, so it is not listed as a known issue.

@@ -17,4 +17,9 @@ The tests are `TestRestartedRouterHoldsEndOfRIBUntilAStandardPeersSessionHasRest
 **What remains.** Of two such peers, the first lacks the routes of the second until that session has restarted too, which took 22 to 27 ms in
 [the script](../knownissues/scripts/restart-drops-routes-between-fallback-peers). No order avoids it: the router has the routes of neither before a session restart,
 and the first peer drops what it retains at the End-of-RIB before its restart or, without one, at the restart itself.
-By the code, a restarted router does not ask a standard peer for routes under another network's retired key at all; they would have lasted at most 1.5 cycles.
+
+**Retired keys.** A restarted router does not ask a standard peer for routes under another network's retired key, which would have lasted up to 1.5 cycles.
+[Another script](../knownissues/scripts/restart-drops-routes-under-retired-key) loses 20 of 20 that way. A build in which `isWorthRequest` accepted invalid routes too got all 20 back,
+but also advertised an altered path under that key: the router has verified none of these routes, and the request removes every signature of the session.
+One bad path would then downgrade a whole session at a restart, which is worse than the loss. The change was dropped.
+Verifying the routes under the retired public key, without a request, was not built.
