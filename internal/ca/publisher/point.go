@@ -79,6 +79,17 @@ func (s objectSet) selectROAs() objectSet {
 	return selected
 }
 
+// selectUnusableROAs returns the ROAs that the next manifest cannot list.
+func (s objectSet) selectUnusableROAs() objectSet {
+	selected := objectSet{}
+	for name, file := range s {
+		if file.certificate == nil && path.Ext(name) == rpki.ROAExtension {
+			selected[name] = file
+		}
+	}
+	return selected
+}
+
 // subtractObjects returns the objects that other lacks or holds with a different content.
 func (s objectSet) subtractObjects(other objectSet) objectSet {
 	difference := objectSet{}
@@ -101,6 +112,8 @@ type publishedPoint struct {
 	// certificates are those that the trust anchor publishes for this CA.
 	certificates     []*rpki.Certificate
 	certificatesHash string
+	// revokedROAs are those that the last read-back found published although the CA had revoked them.
+	revokedROAs objectSet
 	// removedResources are those that the trust anchor is about to remove from the certificates.
 	removedResources rpki.Resources
 	// revocationCount is the length of the shortest CRL, or -1 if one of the CA's keys needs a new manifest and CRL.

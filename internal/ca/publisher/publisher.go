@@ -132,6 +132,8 @@ type Publisher struct {
 	roaPayloads *input[[]Payload]
 	// roaUpdate passes a signed and uploaded set of ROAs to the goroutine of synchronizePoint.
 	roaUpdate atomic.Pointer[roaUpdate]
+	// roaAttemptPoint is the value of point at the start of the roaSigner's last finished attempt.
+	roaAttemptPoint atomic.Pointer[publishedPoint]
 
 	// point is the publication point as last read or written. It is nil before the first read-back.
 	point            atomic.Pointer[publishedPoint]

@@ -46,10 +46,12 @@ func ConvertPayloads(parsed []rpki.ROAPayload) []Payload {
 
 // SortPayloads sorts payloads in place and removes duplicates.
 func SortPayloads(payloads []Payload) []Payload {
-	slices.SortFunc(payloads, func(x, y Payload) int {
-		return cmp.Or(cmp.Compare(x.ASN, y.ASN), x.Prefix.Compare(y.Prefix), cmp.Compare(x.MaxLength, y.MaxLength))
-	})
+	slices.SortFunc(payloads, comparePayloads)
 	return slices.Compact(payloads)
+}
+
+func comparePayloads(x, y Payload) int {
+	return cmp.Or(cmp.Compare(x.ASN, y.ASN), x.Prefix.Compare(y.Prefix), cmp.Compare(x.MaxLength, y.MaxLength))
 }
 
 // CheckPayloads returns an error if the ROAs of sorted payloads could exceed a member's quota.

@@ -54,6 +54,7 @@ type roaSigner struct {
 }
 
 func (s *roaSigner) synchronizeROAs(ctx context.Context, payloads *[]Payload) error {
+	defer s.roaAttemptPoint.Store(s.point.Load())
 	if s.latestPayloads != nil && payloads != s.latestPayloads {
 		s.changedAt = time.Now()
 	}

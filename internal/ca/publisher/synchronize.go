@@ -22,7 +22,11 @@ import (
 // when a certificate expires.
 const maxCertificateLifetime = 548 * day
 
-const prerequisiteTimeout = 2 * time.Second
+const (
+	prerequisiteTimeout = 2 * time.Second
+	// replacementTimeout, or half a cycle if that is shorter, limits waitForReplacementROAs.
+	replacementTimeout = 20 * time.Second
+)
 
 // synchronizePoint publishes the desired certificates, and then any ROAs that are ready. It returns
 // the delay until it must run again.
@@ -44,8 +48,12 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 	if err := p.CheckClock(); err != nil {
 		return 0, fmt.Errorf("nothing is published: %w", err)
 	}
+	replacement := p.waitForReplacementROAs(ctx)
 	p.waitForNextManifest(ctx)
 	desired := p.waitForDesired(ctx)
+	if replacement != nil && p.publishROAUpdate(ctx, desired, replacement) == nil { // After a failure, desired is published first.
+		p.lostROAs = nil
+	}
 	if err := p.publishWithRetainedROAs(ctx, desired); err != nil {
 		return 0, fmt.Errorf("prepare the members' certificates: %w", err)
 	}
@@ -71,6 +79,25 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 		p.saveState()
 	}
 	return min(time.Until(p.computeReissueTime()), p.options.Cycle, time.Minute), quotaError
+}
+
+// waitForReplacementROAs returns the roaSigner's update if a publication without it would withdraw ROAs, as after a recovery
+// that has lost their replacement or a CA key rollover. It returns nil if the roaSigner has none in time.
+func (p *Publisher) waitForReplacementROAs(ctx context.Context) *roaUpdate {
+	point := p.point.Load()
+	if p.roaPayloads.value.Load() == nil || len(point.objects.selectUnusableROAs()) == 0 ||
+		len(p.lostROAs.selectByIssuer(point.issuers[0])) > 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(replacementTimeout, p.options.Cycle/2))
+	defer cancel()
+	p.roaPayloads.notifyConsumer()
+	for p.roaUpdate.Load() == nil && p.roaAttemptPoint.Load() != point {
+		if !clock.Sleep(ctx, desiredPollInterval) {
+			break
+		}
+	}
+	return p.roaUpdate.Load()
 }
 
 func isQuotaError(err error) bool { return httpapi.GetStatus(err) == http.StatusTooManyRequests }
@@ -170,7 +197,7 @@ func (p *Publisher) readBack(ctx context.Context) (ReadBack, error) {
 	point := publishedPoint{
 		objects: objectSet{}, position: stored.Position, readAt: time.Now(), readEpoch: stored.Position.Epoch,
 		issuers: issuers, certificatesHash: publication.HashCertificates(stored.Certificates, stored.Removal),
-		removedResources: rpki.NewResources(nil, stored.Removal.Prefixes),
+		removedResources: rpki.NewResources(nil, stored.Removal.Prefixes), revokedROAs: objectSet{},
 	}
 	for _, der := range stored.Certificates {
 		certificate, err := rpki.ParseCertificate(der)
@@ -189,7 +216,9 @@ func (p *Publisher) readBack(ctx context.Context) (ReadBack, error) {
 	}
 	for name, file := range point.objects.selectROAs() {
 		// In the first case the repository has lost the publication that replaced the ROA.
-		if p.state.Revocations.HasCertificate(file.certificate) || p.IsPremature(file.certificate) {
+		if p.state.Revocations.HasCertificate(file.certificate) {
+			point.objects[name], point.revokedROAs[name] = object{content: file.content}, file
+		} else if p.IsPremature(file.certificate) {
 			point.objects[name] = object{content: file.content}
 		}
 	}

@@ -50,7 +50,7 @@ func (p *Publisher) CompareInputs(ctx context.Context) error {
 func (s *roaSigner) selectPayloads(configured *[]Payload) []Payload {
 	if s.firstPayloads == nil {
 		s.firstPayloads = configured
-		s.selectedPayloads = listPayloads(s.point.Load().objects.selectROAs())
+		s.selectedPayloads = s.point.Load().listInheritedPayloads(*configured)
 		if (s.options.KeepsPublishedROAs || s.isTakeover) && !s.roaChanges.isReplaced(s.selectedPayloads) {
 			s.isKeeping = s.hadManifest
 			if !s.hadManifest { // The first publication replaces no decision.
@@ -69,9 +69,28 @@ func (s *roaSigner) selectPayloads(configured *[]Payload) []Payload {
 	return *configured
 }
 
+// listInheritedPayloads returns the published payloads that a takeover keeps. It omits a revoked ROA without any configured
+// payload, which was deleted, and the unconfigured payloads of a ROA that none of the CA's keys verifies.
+func (p *publishedPoint) listInheritedPayloads(configured []Payload) []Payload {
+	isUnconfigured := func(payload Payload) bool {
+		_, found := slices.BinarySearchFunc(configured, payload, comparePayloads)
+		return !found
+	}
+	inherited := listPayloads(p.objects.selectROAs())
+	for name, file := range p.objects.selectUnusableROAs() {
+		payloads := listPayloads(objectSet{name: file})
+		kept := slices.DeleteFunc(slices.Clone(payloads), isUnconfigured)
+		if _, isRevoked := p.revokedROAs[name]; isRevoked && len(kept) > 0 {
+			kept = payloads
+		}
+		inherited = append(inherited, kept...)
+	}
+	return SortPayloads(inherited)
+}
+
 func listPayloads(roas objectSet) (payloads []Payload) {
 	for _, file := range roas {
-		if roa, err := rpki.ParseROA(file.content); err == nil { // These bytes have parsed before.
+		if roa, err := rpki.ParseROA(file.content); err == nil {
 			payloads = append(payloads, ConvertPayloads(roa.Payloads)...)
 		}
 	}

@@ -77,3 +77,52 @@ func TestRunningSuccessorPublishesNoROAOnAPointWithOnlyAManifest(t *testing.T) {
 		return slices.ContainsFunc(p.options.Alarms.List(), func(alarm daemon.Alarm) bool { return alarm.Code == alarmConfigDiffers })
 	})
 }
+
+func TestFirstPublicationReplacesRevokedROAsInOneStep(t *testing.T) {
+	t.Parallel()
+	for name, isTakeover := range map[string]bool{"restart": false, "takeover": true} {
+		t.Run(name, func(t *testing.T) {
+			p := createConnected(t)
+			p.options.Cycle = time.Minute
+			configured := createPayloads(targetROACount + 2)
+			testutil.Must(p.readBack(t.Context()))
+			require.NoError(t, (&roaSigner{Publisher: p}).publishTestROAs(t.Context(), configured[1:]))
+			for _, file := range p.point.Load().objects.selectROAs() { // A recovery has lost their replacement.
+				p.state.Revocations.AddSerial(FormatSerial(file.certificate.SerialNumber), time.Now().Add(-time.Hour), file.certificate.NotAfter)
+			}
+			payloadCounts := make(chan int, 1)
+			p.SetROAs(configured)
+			p.SetDesired(&Desired{Acknowledge: func(context.Context, model.Position) {
+				select {
+				case payloadCounts <- len(listPayloads(p.point.Load().objects.selectROAs())):
+				default:
+				}
+			}})
+			p.RequestReadBack()
+			startTask(t, func() error {
+				return p.Run(t.Context(), func(context.Context) bool { return isTakeover }, func(context.Context, ReadBack) error { return nil })
+			})
+			expectedCount := len(configured)
+			if isTakeover {
+				expectedCount--
+			}
+			require.Equal(t, expectedCount, <-payloadCounts)
+			require.Len(t, p.validatePoint(t).ROAs, expectedCount)
+		})
+	}
+}
+
+func TestTakeoverKeepsNoDeletedOrUnverifiedPayload(t *testing.T) {
+	p := createConnected(t)
+	testutil.Must(p.readBack(t.Context()))
+	payloads := createPayloads(2)
+	require.NoError(t, (&roaSigner{Publisher: p}).publishTestROAs(t.Context(), payloads))
+	roas, unusable := p.point.Load().objects.selectROAs(), objectSet{}
+	for name, file := range roas {
+		unusable[name] = object{content: file.content}
+	}
+	for _, revokedROAs := range []objectSet{roas, nil} {
+		point := publishedPoint{objects: unusable, revokedROAs: revokedROAs}
+		require.Equal(t, payloads[:1], point.listInheritedPayloads(payloads[:1]))
+	}
+}
