@@ -1,6 +1,6 @@
 // Package publisher owns everything that a CA writes to the repository. Certificates and
 // revocations, ROAs, the router list and the member record are independent inputs: the failure or
-// slowness of one delays no other.
+// slowness of one delays no other, except in waitForReplacementROAs.
 package publisher
 
 import (

@@ -25,7 +25,7 @@ const maxCertificateLifetime = 548 * day
 const (
 	prerequisiteTimeout = 2 * time.Second
 	// replacementTimeout, or half a cycle if that is shorter, limits waitForReplacementROAs.
-	replacementTimeout = 20 * time.Second
+	replacementTimeout = time.Minute
 )
 
 // synchronizePoint publishes the desired certificates, and then any ROAs that are ready. It returns
