@@ -29,6 +29,11 @@ func listMemberRevocations(member ledger.Member, keysByEnrolmentEnd map[uint64][
 			revocations = append(revocations, imported.Decision)
 		}
 	}
+	// One request for an enrolment that was never recorded has two entries, of which the first names no enrolment.
+	revocations = slices.CompactFunc(revocations, func(x, y ledger.Decision) bool {
+		return x.At.Equal(y.At) && x.SuspectedAt.Equal(y.SuspectedAt) && !estimatedPositions[x.Position] && !estimatedPositions[y.Position] &&
+			len(keysByEnrolmentEnd[x.Position])+len(keysByEnrolmentEnd[y.Position]) == 0
+	})
 	isImported := slices.ContainsFunc(revocations, func(revocation ledger.Decision) bool { return revocation.At.Before(summary.StartedAt) })
 	for _, revocation := range revocations {
 		keys := keysByEnrolmentEnd[revocation.Position]
