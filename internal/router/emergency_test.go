@@ -77,6 +77,53 @@ func TestHeldBackResignIsSentWithoutFurtherInput(t *testing.T) {
 	}
 }
 
+func TestRevocationOfASentKeyEndsTheDelayOfResigns(t *testing.T) {
+	for name, test := range map[string]struct{ isEmergency, isProbeFirst bool }{
+		"paused": {true, true}, "later pause": {true, false}, "postponed": {false, true}, "later postponement": {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, time.Hour)
+			newKey, ownKey := newTestKey(t, originASN), newTestKey(t, routerASN)
+			upstream, signed, _ := h.startFabric()
+			upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+			signed.waitForRoutes(1, h.key)
+			h.publishKeys(h.originKey, newKey, h.upstreamKey, h.key)
+			upstream.announceRoutes(0, 1, newKey, h.upstreamKey)
+			waitForValue(t, "UPDATEs", 2, func() int { return readField(signed, &signed.updateCount) })
+			probes := []api.Probe{{Key: model.KeyID{ASN: 64496}, Wave: 1, Emergency: test.isEmergency}}
+			if !test.isEmergency {
+				// This many keys make a postponement last 41 s.
+				for index := range 4000 {
+					probes = append(probes, api.Probe{Key: model.KeyID{ASN: 64496, SKI: model.SKI{1, byte(index >> 8), byte(index)}}, Wave: 1})
+				}
+				probes = append(probes, api.Probe{Key: h.upstreamKey.getID(), Wave: 1})
+			}
+			for _, sendsProbes := range []bool{test.isProbeFirst, !test.isProbeFirst} {
+				if sendsProbes {
+					h.cache.SetProbes(probes)
+					waitForValue(t, "presence of answers", true, func() bool { return len(h.getReport().Answers) > 0 })
+				} else {
+					h.publishKeys(newKey, h.upstreamKey, h.key, ownKey)
+				}
+			}
+			startTime := time.Now()
+			h.deliverKey(ownKey)
+			signed.waitForRoutes(1, ownKey)
+			assert.Less(t, time.Since(startTime), 20*time.Second)
+		})
+	}
+}
+
+func TestEmergencyPausesNoReceivedResign(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	upstream, signed, _ := h.startFabric()
+	upstream.announceRoutes(0, 1, h.upstreamKey)
+	signed.waitForRoutes(1, h.key)
+	h.probeKey(h.originKey, true)
+	upstream.announceRoutes(0, 1, h.upstreamKey)
+	waitForValue(t, "UPDATEs", 2, func() int { return readField(signed, &signed.updateCount) })
+}
+
 func TestResignStaysPostponedLongerWhileManyKeysRetire(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	newKey := newTestKey(t, routerASN)

@@ -157,7 +157,10 @@ func (a *viewApplier) switchSnapshot(current *validationSnapshot, added, removed
 	notify.Send(a.signals.fallback)
 
 	if absent := slices.DeleteFunc(slices.Clone(removed), func(id model.KeyID) bool { return current.keys[id] != nil }); len(absent) > 0 {
-		a.table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) { a.egress.ForgetKeys(tx, absent) })
+		a.table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) {
+			a.egress.ReleaseResigns(tx, slices.DeleteFunc(slices.Clone(absent), func(id model.KeyID) bool { return retained[id] }))
+			a.egress.ForgetKeys(tx, absent)
+		})
 	}
 	a.egress.UpdateOrigins()
 	work.hasOriginChanged = previous.origins.NewChangeMatcher(current.origins)

@@ -28,7 +28,7 @@ func (p *Pipeline) PrioritizeASNs(asns []uint32) {
 		p.emergencyASNs = asns
 		if len(asns) == 0 || !hasAll {
 			p.pauseTimer = nil
-		} else if len(previous) == 0 {
+		} else if len(previous) == 0 && p.mayDelayResigns(tx) {
 			p.pauseResigns()
 		}
 		for _, sender := range p.senders {
@@ -63,6 +63,27 @@ func (p *Pipeline) pauseResigns() {
 		})
 	})
 	p.pauseTimer = timer
+}
+
+// ReleaseResigns ends the pause and the postponement if a peer was sent one of the revoked keys, because
+// that peer drops the routes whose re-signs wait. It must precede ForgetKeys.
+func (p *Pipeline) ReleaseResigns(tx *rib.Tx, revoked []model.KeyID) {
+	hasSentKey := func(sender *Sender) bool {
+		return slices.ContainsFunc(revoked, func(id model.KeyID) bool { return sender.sentKeys[id] })
+	}
+	if !slices.ContainsFunc(p.senders, hasSentKey) {
+		return
+	}
+	p.pauseTimer, p.resignsReleasedAt = nil, tx.Now()
+	clear(p.postponement.keys)
+	for _, sender := range p.senders {
+		sender.releasePostponed(tx)
+	}
+}
+
+// mayDelayResigns is false for Options.MaxResignDelay after ReleaseResigns, since further re-signs follow a revocation.
+func (p *Pipeline) mayDelayResigns(tx *rib.Tx) bool {
+	return tx.Now().Sub(p.resignsReleasedAt) >= p.options.MaxResignDelay
 }
 
 func (p *Pipeline) getResignOrder() resignOrder {

@@ -220,7 +220,8 @@ func (q *outputQueue) finishComparison(word setWord, differing uint64) {
 type resignOrder struct {
 	// isOwnEmergency means that the router's network has an emergency rollover.
 	isOwnEmergency bool
-	// isPaused means that only the re-signs of emergencies are sent.
+	// isPaused means that only the re-signs of emergencies are sent, unless a received one is queued:
+	// that may replace a key whose revocation only the peer has seen.
 	isPaused bool
 }
 
@@ -230,7 +231,7 @@ func (q *outputQueue) selectResignLane(order resignOrder) lane {
 		return laneEmergency
 	case order.isOwnEmergency && q.countLane(laneRetiredKey) > 0:
 		return laneRetiredKey
-	case order.isPaused:
+	case order.isPaused && q.resigned.Len() == 0:
 		return laneEmergency
 	default:
 		return laneResigns

@@ -74,8 +74,9 @@ type Pipeline struct {
 	// emergencyASNs lists the networks whose emergency rollover is draining.
 	emergencyASNs []uint32
 	// pauseTimer is set while only the re-signs of emergencies are sent.
-	pauseTimer   *time.Timer
-	postponement postponement
+	pauseTimer        *time.Timer
+	resignsReleasedAt time.Time
+	postponement      postponement
 }
 
 // NewPipeline returns a pipeline without senders.

@@ -35,7 +35,7 @@ func (p *Pipeline) SetRetiringKeys(ids []model.KeyID) {
 	}
 	p.options.Table.Update(transition.CausePolicy, func(tx *rib.Tx) {
 		for id := range keys {
-			if state.knownKeys[id] || tx.GetKeyUsage(id).UsableCount == 0 {
+			if state.knownKeys[id] || tx.GetKeyUsage(id).UsableCount == 0 || !p.mayDelayResigns(tx) {
 				continue
 			}
 			if state.keys == nil {
