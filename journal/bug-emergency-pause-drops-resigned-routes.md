@@ -9,5 +9,6 @@ was cut off from its caches. So a session with a received re-sign in its queue d
 A router that has not seen the revocation still postpones a route with another retiring key while re-signs keep arriving; that is part of their queueing time.
 
 **Test.** `TestRevocationOfASentKeyEndsTheDelayOfResigns`, `TestEmergencyPausesNoReceivedResign`, and the tester's script in both formats.
+`TestScheduledDrainWaitsForQueuedResigns` used the pause to keep received re-signs queued, and now uses the postponement.
 
 **Cost.** An emergency's re-signs still go first on each session, but share processors and links with storms that have already started. That was not measured.

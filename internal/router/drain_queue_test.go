@@ -18,16 +18,24 @@ func TestScheduledDrainWaitsForQueuedResigns(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	newKey := newTestKey(t, upstreamASN)
 	upstream, signed, _ := h.startFabric()
-	h.publishKeys(h.upstreamKey, h.key, newKey)
-	upstream.announceRoutes(0, routeCount, h.upstreamKey)
+	h.publishKeys(h.originKey, h.upstreamKey, h.key, newKey)
+	upstream.announceRoutes(0, routeCount, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(routeCount, h.key)
 
-	// The emergency of an unrelated network keeps the re-signs in the queue.
+	// The origin's rollover postpones the re-signs.
 	id := h.upstreamKey.getID()
-	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}, {Key: model.KeyID{ASN: legacyASN}, Wave: 2, Emergency: true}})
-	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1, RouteCount: routeCount}, h.getAnswer)
-	upstream.announceRoutes(0, routeCount, newKey)
-	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, h.getAnswer)
+	getAnswer := func() api.ProbeAnswer {
+		for _, answer := range h.getReport().Answers {
+			if answer.Key == id {
+				return answer
+			}
+		}
+		return api.ProbeAnswer{}
+	}
+	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}, {Key: h.originKey.getID(), Wave: 2}})
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1, RouteCount: routeCount}, getAnswer)
+	upstream.announceRoutes(0, routeCount, h.originKey, newKey)
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, getAnswer)
 	assert.Equal(t, 2*routeCount, readField(signed, &signed.updateCount))
 }
 

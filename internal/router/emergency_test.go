@@ -115,13 +115,15 @@ func TestRevocationOfASentKeyEndsTheDelayOfResigns(t *testing.T) {
 }
 
 func TestEmergencyPausesNoReceivedResign(t *testing.T) {
-	h := newHarness(t, time.Hour)
+	h := newHarness(t, 10*time.Minute)
 	upstream, signed, _ := h.startFabric()
 	upstream.announceRoutes(0, 1, h.upstreamKey)
 	signed.waitForRoutes(1, h.key)
 	h.probeKey(h.originKey, true)
+	startTime := time.Now()
 	upstream.announceRoutes(0, 1, h.upstreamKey)
 	waitForValue(t, "UPDATEs", 2, func() int { return readField(signed, &signed.updateCount) })
+	assert.Less(t, time.Since(startTime), 20*time.Second, "the pause lasts 30 s")
 }
 
 func TestResignStaysPostponedLongerWhileManyKeysRetire(t *testing.T) {
