@@ -25,9 +25,10 @@ var (
 	byteQuota    = federationQuota{"bytes of ROAs", 192 << 20, 320 << 20, 4 << 20}
 )
 
-func (q federationQuota) checkGrowth(previous, next, others int) error {
+// checkGrowth lets the trust anchor use the reserve whatever its size: its ROAs are copies of those that the quota has admitted.
+func (q federationQuota) checkGrowth(asn uint32, previous, next, others int) error {
 	limit := q.totalLimit
-	if next > q.reservedPerMember {
+	if asn != 0 && next > q.reservedPerMember {
 		limit = q.sharedLimit
 	}
 	if next > previous && others+next > limit {
@@ -114,10 +115,10 @@ func (c *usageCache) checkQuotas(s *state, asn uint32, nextObjects map[string][]
 			others.ByteCount += usage.ByteCount
 		}
 	}
-	if err := payloadQuota.checkGrowth(previous.PayloadCount, next.PayloadCount, others.PayloadCount); err != nil {
+	if err := payloadQuota.checkGrowth(asn, previous.PayloadCount, next.PayloadCount, others.PayloadCount); err != nil {
 		return err
 	}
-	return byteQuota.checkGrowth(previous.ByteCount, next.ByteCount, others.ByteCount)
+	return byteQuota.checkGrowth(asn, previous.ByteCount, next.ByteCount, others.ByteCount)
 }
 
 // checkUploadQuota applies the byte quotas to uploads, which replicas hold beside the published ROAs.
@@ -131,5 +132,5 @@ func (s *state) checkUploadQuota(asn uint32, uploaded map[string][]byte) error {
 	}
 	// A member can always replace what it has published.
 	return cmp.Or(usage.CheckQuota(),
-		byteQuota.checkGrowth(measureROAFiles(s.getPublisher(asn).Objects).ByteCount, usage.ByteCount, otherBytes))
+		byteQuota.checkGrowth(asn, measureROAFiles(s.getPublisher(asn).Objects).ByteCount, usage.ByteCount, otherBytes))
 }

@@ -61,6 +61,8 @@ func TestLargeMembersLeaveRoomForSmallOnesAndForRevocations(t *testing.T) {
 	}
 	require.NoError(t, checkObjects(firstASN, listROAFiles(50_000)))
 	require.ErrorContains(t, checkObjects(firstASN, listROAFiles(60_000)), "the federation's quota")
+	require.NoError(t, checkObjects(0, listROAFiles(700_000)), "the trust anchor retains the origins of a large member")
+	require.ErrorContains(t, checkObjects(0, listROAFiles(710_000)), "quota of 4000000")
 	withRevocation := listROAFiles(1_100_000)
 	withRevocation["a.crl"] = make([]byte, rpki.MaxObjectSize)
 	withRevocation["a.cer"] = []byte("standby")
