@@ -127,6 +127,13 @@ func TestReplacementThatLeavesNoQuorumIsRefused(t *testing.T) {
 		testutil.WaitForSuccess(t, testTimeout, func() error { return replaceReplica(index) })
 	}
 	require.Equal(t, http.StatusConflict, httpapi.GetStatus(replaceReplica(followers[2])))
+	testutil.WaitForSuccess(t, testTimeout, func() error { return replaceReplica(followers[0]) })
+	mistyped := api.ReplicaReplacement{OldName: c.replicas[followers[0]].settings.Name, NewName: c.replicas[leader].settings.Name}
+	testutil.WaitUntil(t, testTimeout, "another successor of a retired replica is refused", func() bool {
+		err := c.operator.Post(t.Context(), c.getAddress(leader)+api.PathRepoReplace, mistyped, nil)
+		require.Error(t, err)
+		return httpapi.GetStatus(err) == http.StatusBadRequest
+	})
 	members[0].publishSuccessor(t)
 }
 

@@ -133,6 +133,9 @@ func (s *writeServer) replaceReplica(request *http.Request, replacement api.Repl
 	s.replacementMutex.Lock()
 	defer s.replacementMutex.Unlock()
 	_, err := s.replica.commitCommand(request.Context(), func(current *state) (*command, error) {
+		if newName, isRecorded := current.ReplacementNames[replacement.OldName]; isRecorded && newName != replacement.NewName {
+			return nil, httpapi.Errorf(http.StatusBadRequest, "%q has already been replaced by %q", replacement.OldName, newName)
+		}
 		if current.isRetired(replacement.OldName) && slices.Contains(current.ReplicaNames, replacement.NewName) {
 			return nil, nil
 		}
