@@ -221,7 +221,8 @@ func newFederationRevokeCommand() *cobra.Command {
 		defer cancel()
 		if !federation.WaitForRevocation(ctx, asn) {
 			return fmt.Errorf("the revocation of AS%d is recorded but not confirmed after %s: "+
-				"it takes effect once the trust anchor runs on %s and reaches the repository; "+
+				"it takes effect once the trust anchor on %s is active and reaches the repository; "+
+				"if that is a standby, repeat the command on the active host; "+
 				"if the TLS root has been replaced, copy the current %s there and repeat the command",
 				asn, min(timeout, time.Since(startedAt).Round(time.Millisecond)), arguments[0], identity.AuthorityFileName)
 		}
