@@ -185,6 +185,16 @@ func (a *Authority) RetirePreviousRoot() error {
 	return a.revokeHolder(retiredRootHolder)
 }
 
+// ContainsRetiredRoot reports whether the PEM bundle text has a root that this authority has retired.
+func (a *Authority) ContainsRetiredRoot(text []byte) bool {
+	received, err := parseBundle(text)
+	return err == nil && slices.ContainsFunc(received.certificates, func(root *x509.Certificate) bool {
+		return slices.ContainsFunc(a.issued, func(issued issuedCertificate) bool {
+			return issued.Holder == retiredRootHolder && bytes.Equal(issued.IssuerKeyID, root.SubjectKeyId) && !isSuccession(root)
+		})
+	})
+}
+
 // ListDerivationSecrets returns the secrets from which the network's CA derives its successor keys,
 // the current one first. Every copy of the authority has them, and they reveal nothing about its key.
 func (a *Authority) ListDerivationSecrets() ([][]byte, error) {

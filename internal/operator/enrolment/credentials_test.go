@@ -51,3 +51,21 @@ func TestRenewedCredentialsAreInUseWhenTheTLSRootIsRetired(t *testing.T) {
 		require.NotEqual(t, previousCertificate, node.GetCertificate())
 	})
 }
+
+func TestInterruptedTLSRootRetirementCanBeRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		federation := enrolMember(t)
+		path := GetTrustFile("federation")
+		for range 2 {
+			testutil.Must(federation.ReplaceTLSRoot(t.Context()))
+			require.NoError(t, federation.RenewMember("request.json", "response.json", 64500))
+			previous := testutil.Must(os.ReadFile(path))
+			require.NoError(t, federation.RetireTLSRoot(t.Context()))
+			expected := testutil.Must(os.ReadFile(path))
+			require.NoError(t, os.WriteFile(path, previous, 0o600))
+			require.NoError(t, federation.RetireTLSRoot(t.Context()))
+			require.Equal(t, string(expected), string(testutil.Must(os.ReadFile(path))))
+			require.ErrorContains(t, federation.RetireTLSRoot(t.Context()), "no replacement")
+		}
+	})
+}

@@ -251,6 +251,10 @@ func (f *Federation) RetireTLSRoot(ctx context.Context) error {
 	clients, listErr := f.listFederationClients(ctx)
 	return updateAuthority(ctx, f.directory, func(root *identity.Authority) error {
 		if !root.IsReplacingRoot() {
+			text, err := config.ReadText(GetTrustFile(f.directory), identity.MaxTrustUpdateBytes)
+			if err == nil && root.ContainsRetiredRoot(text) { // An interrupted call has saved only the authority.
+				return nil
+			}
 			return config.InputErrorf("no replacement of the TLS root is in progress")
 		}
 		if remaining := f.listPreviousRootHolders(root, clients); len(remaining) > 0 {
