@@ -110,7 +110,9 @@ func (k *keyRollover) runStep(ctx context.Context) error {
 	k.writeMutex.Lock()
 	defer k.writeMutex.Unlock()
 	state := k.keys.getState()
-	if state.succession == nil || k.Lease.GetStatus().State != api.LeaseActive {
+	isCompleted := state.Rollover.Phase == api.CAPhaseDone &&
+		len(state.certified) == 1 && state.certified[0].SKI == state.Rollover.NewSKI
+	if state.succession == nil && !isCompleted || k.Lease.GetStatus().State != api.LeaseActive {
 		return nil
 	}
 	if isRecreated(state.Rollover) {
@@ -121,6 +123,9 @@ func (k *keyRollover) runStep(ctx context.Context) error {
 			return err
 		}
 		k.writtenEpoch = state.Position.Epoch
+	}
+	if isCompleted {
+		return nil
 	}
 	machine := state.newMachine(k.Settings)
 	switch machine.Advance(k.buildObservation(state), time.Now().UTC()) {

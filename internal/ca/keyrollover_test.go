@@ -11,6 +11,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/repo"
 )
 
 // startCARollover returns the new key of network asn.
@@ -134,4 +135,27 @@ func TestUnsavedPreviousKeyDoesNotStallRollover(t *testing.T) {
 	f.replica.startDaemon()
 	f.startCARollover(testASN, f.member)
 	waitForPhase(api.CAPhaseRevoke)
+}
+
+func TestActiveCARestoresTheEndOfItsRolloverInNewEpoch(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	require.NoError(t, f.federation.GetAuthority(testASN).Save(filepath.Dir(f.memberSettings.KeyFile.String())))
+	requestPhase := func(stagingSeconds float64, expected string) {
+		f.waitUntil("the request is accepted", func() bool {
+			return f.postRequest(api.PathCARollover, api.CARolloverRequest{StagingSeconds: &stagingSeconds}, nil) == nil
+		})
+		f.waitUntil("the phase is "+expected, func() bool { return queryMember[api.CARollover](f, api.PathCARollover).Phase == expected })
+	}
+	requestPhase(3600, api.CAPhaseStage)
+	backup := f.replica.copyStoppedDisk()
+	f.replica.startDaemon()
+	requestPhase(0, api.CAPhaseDone)
+	f.replica.replaceDisk(backup)
+	require.NoError(t, repo.Recover(f.replica.settings.(*repo.Config), nil))
+	f.replica.startDaemon()
+	client := f.newAnchorClient()
+	f.waitUntil("no rollover is in progress", func() bool {
+		rollovers, err := client.ListMemberRollovers(t.Context())
+		return err == nil && len(rollovers) == 0
+	})
 }
