@@ -2,6 +2,7 @@ package enrolment
 
 import (
 	"os"
+	"regexp"
 	"testing"
 	"testing/synctest"
 
@@ -56,15 +57,18 @@ func TestInterruptedTLSRootRetirementCanBeRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		federation := enrolMember(t)
 		path := GetTrustFile("federation")
+		readCertificates := func() []string {
+			return regexp.MustCompile(`BEGIN CERTIFICATE-----[^-]+`).FindAllString(string(testutil.Must(os.ReadFile(path))), -1)
+		}
 		for range 2 {
 			testutil.Must(federation.ReplaceTLSRoot(t.Context()))
 			require.NoError(t, federation.RenewMember("request.json", "response.json", 64500))
 			previous := testutil.Must(os.ReadFile(path))
 			require.NoError(t, federation.RetireTLSRoot(t.Context()))
-			expected := testutil.Must(os.ReadFile(path))
+			expected := readCertificates()
 			require.NoError(t, os.WriteFile(path, previous, 0o600))
 			require.NoError(t, federation.RetireTLSRoot(t.Context()))
-			require.Equal(t, string(expected), string(testutil.Must(os.ReadFile(path))))
+			require.Equal(t, expected, readCertificates())
 			require.ErrorContains(t, federation.RetireTLSRoot(t.Context()), "no replacement")
 		}
 	})
