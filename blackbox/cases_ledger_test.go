@@ -13,6 +13,7 @@ var authorityFilesOfAnchor = []string{
 }
 
 func (l *caseLab) replaceAnchorKey() {
+	l.waitForListeners("ca:ta")
 	l.requireCommand("ca rollover ta --wait")
 	l.requireCommand("ca rollover ta --finish --wait")
 }

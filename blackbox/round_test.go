@@ -40,8 +40,8 @@ func parseFormats(t *testing.T, list string) []string {
 }
 
 // TestRound runs every interval on one random lab per signature format. Every second lab has push and standby CAs.
+// It does not overlap with TestFaultCases, because these labs miss their deadlines on one core each.
 func TestRound(t *testing.T) {
-	t.Parallel()
 	seed := drawSeed(t)
 	for stream, format := range parseFormats(t, *formatsFlag) {
 		t.Run(format, func(t *testing.T) {
