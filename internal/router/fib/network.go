@@ -83,7 +83,7 @@ func (n *network) expandObjects(paths []path) (expanded []path) {
 		for _, single := range n.listSingleObjects(route.objectID) {
 			via := single.via
 			via.metric, via.expiresAt = route.metric, route.expiresAt
-			via.routeType = route.routeType
+			via.table, via.routeType = route.table, route.routeType
 			if single.isBlackhole {
 				via.routeType = unix.RTN_BLACKHOLE
 			}

@@ -222,3 +222,26 @@ func TestPausedWriterKeepsItsQueueUntilItResumes(t *testing.T) {
 	require.Len(t, writer.signal, 1)
 	writer.accessGateways(func(tx *rib.ReadTx) { require.True(t, writer.dequeueRoutes(tx)) })
 }
+
+func TestThrowRouteHidesAShorterRouteWithANexthopObject(t *testing.T) {
+	h := createTestHost(t)
+	pair := gatewayPair{h.findGateway("10.0.1.2"), h.findGateway("10.0.2.2")}
+	require.NoError(t, createGroupObjects(idsPerGroup, pair))
+	h.network.editPaths(netip.MustParsePrefix("198.51.0.0/16"), path.isDeleted,
+		[]path{{table: unix.RT_TABLE_MAIN, routeType: unix.RTN_UNICAST, objectID: idsPerGroup}})
+	require.NoError(t, netlink.RouteAdd(&netlink.Route{Dst: h.parseAddress("198.51.100.0/24").IPNet, Type: unix.RTN_THROW}))
+	require.Equal(t, pair[0], h.findGateway("198.51.99.1"))
+	require.Zero(t, h.findGateway("198.51.100.1"))
+}
+
+func TestTOSSpecificRouteNeitherResolvesNorHidesANextHop(t *testing.T) {
+	h := createTestHost(t)
+	for _, route := range []*netlink.Route{
+		{Tos: 0x10, Dst: h.parseAddress("198.51.100.0/24").IPNet, Gw: h.parseAddress("10.0.2.2/32").IP},
+		{Tos: 0x10, Dst: h.parseAddress("10.0.1.0/25").IPNet, Type: unix.RTN_BLACKHOLE},
+	} {
+		require.NoError(t, netlink.RouteAdd(route))
+	}
+	require.Zero(t, h.findGateway("198.51.100.1"))
+	require.NotZero(t, h.findGateway("10.0.1.2"))
+}

@@ -71,11 +71,12 @@ func splitRecords(data []byte) iter.Seq[[]byte] {
 	}
 }
 
-// parseRoute returns no paths for a route of another family, a cached route or a source-specific one.
+// parseRoute returns no paths for a route of another family, a cached route, or one for a specific source or TOS.
 func parseRoute(body []byte) (prefix netip.Prefix, paths []path) {
 	header := nl.DeserializeRtMsg(body)
 	destination := netip.IPv6Unspecified()
-	if header.Family != unix.AF_INET && header.Family != unix.AF_INET6 || header.Flags&unix.RTM_F_CLONED != 0 || header.Src_len > 0 {
+	if header.Family != unix.AF_INET && header.Family != unix.AF_INET6 || header.Flags&unix.RTM_F_CLONED != 0 ||
+		header.Src_len > 0 || header.Tos != 0 {
 		return prefix, nil
 	}
 	if header.Family == unix.AF_INET {
