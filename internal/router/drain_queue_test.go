@@ -13,7 +13,14 @@ import (
 )
 
 // A peer that sends no reports cannot hold the gate itself.
-func TestScheduledDrainWaitsForQueuedResigns(t *testing.T) {
+func TestScheduledDrainWaitsForQueuedResigns(t *testing.T) { checkDrainWaitsForQueuedResigns(t, nil) }
+
+func TestNinthEmergencyWaitsForQueuedResigns(t *testing.T) {
+	checkDrainWaitsForQueuedResigns(t, makeEmergencyProbes(8))
+}
+
+// checkDrainWaitsForQueuedResigns drains a key, as an emergency if otherProbes is not nil.
+func checkDrainWaitsForQueuedResigns(t *testing.T, otherProbes []api.Probe) {
 	const routeCount = 10
 	h := newHarness(t, time.Minute)
 	newKey := newTestKey(t, upstreamASN)
@@ -32,7 +39,8 @@ func TestScheduledDrainWaitsForQueuedResigns(t *testing.T) {
 		}
 		return api.ProbeAnswer{}
 	}
-	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}, {Key: h.originKey.getID(), Wave: 2}})
+	h.cache.SetProbes(append([]api.Probe{{Key: id, Wave: 1, Emergency: otherProbes != nil}, {Key: h.originKey.getID(), Wave: 2}},
+		otherProbes...))
 	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1, RouteCount: routeCount}, getAnswer)
 	upstream.announceRoutes(0, routeCount, h.originKey, newKey)
 	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, getAnswer)

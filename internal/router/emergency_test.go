@@ -145,3 +145,41 @@ func TestResignStaysPostponedLongerWhileManyKeysRetire(t *testing.T) {
 	signed.waitForRoutes(1, newKey)
 	assert.GreaterOrEqual(t, time.Since(startTime), 2*time.Second)
 }
+
+// makeEmergencyProbes returns probes for the ASNs from 1 to asnCount, which are on no path.
+func makeEmergencyProbes(asnCount uint32) (probes []api.Probe) {
+	for index := range asnCount {
+		probes = append(probes, api.Probe{Key: model.KeyID{ASN: index + 1}, Wave: 1, Emergency: true})
+	}
+	return probes
+}
+
+func TestNinthEmergencyEndsThePause(t *testing.T) {
+	h := newHarness(t, 10*time.Minute)
+	newKey := newTestKey(t, routerASN)
+	upstream, signed, _ := h.startFabric()
+	h.publishKeys(h.upstreamKey, h.key, newKey)
+	upstream.announceRoutes(0, 1, h.upstreamKey)
+	signed.waitForRoutes(1, h.key)
+	for _, asnCount := range []uint32{8, 9} {
+		h.cache.SetProbes(makeEmergencyProbes(asnCount))
+		waitForValue(t, "answers", int(asnCount), func() int { return len(h.getReport().Answers) })
+	}
+	startTime := time.Now()
+	h.deliverKey(newKey)
+	signed.waitForRoutes(1, newKey)
+	assert.Less(t, time.Since(startTime), 20*time.Second, "the pause lasts 30 s")
+}
+
+func TestEmergencyDoesNotExtendAPostponement(t *testing.T) {
+	h := newHarness(t, 10*time.Minute)
+	upstream, signed, _ := h.startFabric()
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(1, h.key)
+	h.cache.SetProbes(append(makeEmergencyProbes(1), api.Probe{Key: h.originKey.getID(), Wave: 1}))
+	waitForValue(t, "answers", 2, func() int { return len(h.getReport().Answers) })
+	startTime := time.Now()
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	waitForValue(t, "UPDATEs", 2, func() int { return readField(signed, &signed.updateCount) })
+	assert.Less(t, time.Since(startTime), 20*time.Second, "the pause lasts 30 s")
+}

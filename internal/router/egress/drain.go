@@ -23,13 +23,14 @@ type barrierWait struct{ wave, storeCount, passCount uint64 }
 
 // HasQueuedResigns reports whether a peer that was sent the probe's key may have routes under it whose re-signs, replacements
 // or withdrawals are still queued. No usable route may depend on the key. Options.KeyDrained is signalled once they are dequeued.
-// For an emergency, only the re-signs that are sent first count.
+// For an emergency whose re-signs are sent first, only those count.
 func (p *Pipeline) HasQueuedResigns(tx *rib.ReadTx, probe api.Probe) (isQueued bool) {
 	storeCount := tx.GetKeyUsage(probe.Key).StoreCount
+	isPrioritized := probe.Emergency && slices.Contains(p.emergencyASNs, probe.Key.ASN)
 	for _, s := range p.senders {
 		s.mutex.Lock()
 		if s.sentKeys[probe.Key] {
-			isQueued = s.awaitChanges(probe, storeCount) || isQueued || s.awaitResigns(probe.Emergency)
+			isQueued = s.awaitChanges(probe, storeCount) || isQueued || s.awaitResigns(isPrioritized)
 		}
 		s.mutex.Unlock()
 	}

@@ -19,8 +19,9 @@ func (p *Pipeline) PrioritizeASNs(asns []uint32) {
 	hasAll := len(asns) <= maxEmergencyASNCount
 	asns = asns[:min(len(asns), maxEmergencyASNCount)]
 	var previous []uint32
-	p.options.Table.Read(func(*rib.ReadTx) { previous = p.emergencyASNs })
-	if slices.Equal(previous, asns) {
+	var isPaused bool
+	p.options.Table.Read(func(*rib.ReadTx) { previous, isPaused = p.emergencyASNs, p.pauseTimer != nil })
+	if slices.Equal(previous, asns) && (hasAll || !isPaused) {
 		return
 	}
 	needsScan := slices.ContainsFunc(asns, func(asn uint32) bool { return !slices.Contains(previous, asn) })

@@ -54,9 +54,6 @@ func (p *Pipeline) SetRetiringKeys(ids []model.KeyID) {
 func (p *Pipeline) reviewPostponement() {
 	p.options.Table.Update(transition.CausePolicy, func(tx *rib.Tx) {
 		state := &p.postponement
-		if p.pauseTimer != nil {
-			state.lastResignTime = tx.Now() // The routers upstream have paused too.
-		}
 		timeout := postponementTimeout + time.Duration(len(state.knownKeys))*timeoutPerKey
 		if delay := min(state.lastResignTime.Add(timeout).Sub(tx.Now()), state.deadline.Sub(tx.Now())); delay > 0 {
 			time.AfterFunc(min(delay, postponementTimeout), p.reviewPostponement)
