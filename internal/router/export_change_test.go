@@ -256,3 +256,21 @@ func TestReflectedOwnPrefixIsNotMarkedAfterUnsignedRoutes(t *testing.T) {
 		require.Empty(t, receiver.getRoute(start+3).communities)
 	}
 }
+
+func TestROAThatMovesToAnotherOriginWithdrawsNoRoute(t *testing.T) {
+	const routeCount = 10_000
+	h := newHarness(t, time.Hour)
+	h.roas = []roa.Payload{{Prefix: coveringROAs[0].Prefix, MaxLength: 24, ASN: upstreamASN}}
+	upstream, signed, observer := h.startFabric()
+	upstream.announceUnsigned(0, routeCount)
+	signed.announceUnsigned(0, routeCount)
+	h.waitForReceived(api.ReceivedCounts{Unsigned: routeCount, Invalid: routeCount})
+	observer.waitForRoutes(routeCount, nil)
+	for _, asn := range []uint32{signedASN, upstreamASN, signedASN, upstreamASN} {
+		previousCount := h.getStatus().Counters.BestChanges
+		h.roas[0].ASN = asn
+		h.publishKeys(h.originKey, h.upstreamKey, h.key)
+		require.EqualValues(t, routeCount, h.getStatus().Counters.BestChanges-previousCount)
+	}
+	require.Zero(t, readField(observer, &observer.withdrawalCount))
+}

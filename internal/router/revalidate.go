@@ -38,12 +38,16 @@ func (w *revalidation) listSteps(receivers []*ingress.Receiver) (steps []ingress
 		},
 	})
 	if w.hasOriginChanged != nil {
-		steps = append(steps, ingress.RevalidationStep{
-			Cause: transition.CauseOrigin, GetScope: func(*rib.ReadTx) rib.Scope { return rib.WholeTable() },
-			Matches: func(tx *rib.ReadTx, index rib.Index, _ rib.Route) bool {
-				return w.hasOriginChanged(tx.GetPrefix(index).Netip())
-			},
-		})
+		// A route that the ROAs now admit must be usable before the route that it replaces is rejected.
+		for _, includesAll := range []bool{false, true} {
+			steps = append(steps, ingress.RevalidationStep{
+				Cause: transition.CauseOrigin, GetScope: func(*rib.ReadTx) rib.Scope { return rib.WholeTable() },
+				Matches: func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
+					isRejected := route.State == model.RouteOriginInvalid || route.State == model.RouteFiltered
+					return (includesAll || isRejected) && w.hasOriginChanged(tx.GetPrefix(index).Netip())
+				},
+			})
+		}
 	}
 	return steps
 }
