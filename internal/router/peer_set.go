@@ -3,6 +3,7 @@ package router
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"pathseal.example/pathseal/internal/bgp"
@@ -51,13 +52,19 @@ func (s *peerSet) isStopping() bool { return s.stopping.Load() }
 
 func (s *peerSet) addPeers(added []*peer) { s.current.Store(new(slices.Concat(s.listPeers(), added))) }
 
-// removePeer ends the peer's session and withdraws its routes.
-func (s *peerSet) removePeer(removed *peer) {
-	if connector := removed.connector.Load(); connector != nil {
-		connector.Close()
+// removePeers ends the peers' sessions and withdraws their routes. It closes them concurrently, because a hung one takes a timeout.
+func (s *peerSet) removePeers(peers []*peer) {
+	var group sync.WaitGroup
+	for _, removed := range peers {
+		if connector := removed.connector.Load(); connector != nil {
+			group.Go(connector.Close)
+		}
 	}
-	removed.receiver.Remove()
-	s.current.Store(new(slices.DeleteFunc(slices.Clone(s.listPeers()), func(p *peer) bool { return p == removed })))
+	group.Wait()
+	for _, removed := range peers {
+		removed.receiver.Remove()
+		s.current.Store(new(slices.DeleteFunc(slices.Clone(s.listPeers()), func(p *peer) bool { return p == removed })))
+	}
 }
 
 func (s *peerSet) startSpeaker(config bgp.SpeakerConfig) error {

@@ -148,14 +148,16 @@ func (r *router) applyPeers(configured []PeerConfig) {
 	for index := range configured {
 		added[configured[index].SessionConfig] = &configured[index]
 	}
+	var removed []*peer
 	for _, p := range r.peers.listPeers() {
 		if settings := added[p.config]; settings != nil {
 			p.setSettings(settings)
 			delete(added, p.config)
 		} else {
-			r.peers.removePeer(p)
+			removed = append(removed, p)
 		}
 	}
+	r.peers.removePeers(removed)
 	var created []*peer
 	r.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
 		for index := range configured {

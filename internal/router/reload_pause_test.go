@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -83,4 +84,26 @@ func TestReloadThatAddsOrRemovesAROASourceWithItsRuleWithdrawsNoRoute(t *testing
 	upstream.announceUnsigned(routeCount, routeCount+1)
 	legacy.waitForRoutes(routeCount+1, nil)
 	require.Zero(t, readField(legacy, &legacy.withdrawalCount))
+}
+
+func TestReloadClosesHungPeersConcurrently(t *testing.T) {
+	const hungCount = 8
+	h := newHarness(t, time.Hour)
+	kept := h.config.Peers
+	for index := range uint32(hungCount) {
+		added := kept[2]
+		added.Name, added.ASN = fmt.Sprint("hung", index), 65100+index
+		h.config.Peers = append(h.config.Peers, added)
+	}
+	upstream, _, legacy := h.startFabric()
+	for _, settings := range h.config.Peers[len(kept):] {
+		h.connectPeer(settings.ASN, false).pauseReading()
+	}
+	upstream.announceUnsigned(0, 1)
+	legacy.waitForRoutes(1, nil)
+	h.waitForEmptyQueues()
+	h.config.Peers = kept
+	startTime := time.Now()
+	require.NoError(t, h.reloadConfig())
+	require.Less(t, time.Since(startTime), (hungCount-1)*time.Second, "closing a hung session takes 1 s")
 }
