@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/view"
@@ -106,4 +107,15 @@ func TestReloadClosesHungPeersConcurrently(t *testing.T) {
 	startTime := time.Now()
 	require.NoError(t, h.reloadConfig())
 	require.Less(t, time.Since(startTime), (hungCount-1)*time.Second, "closing a hung session takes 1 s")
+}
+
+func TestReloadDoesNotWaitForAROASourceThatItKeeps(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.startFabric()
+	h.config.ROASources = []view.ROASourceConfig{{Address: "127.0.0.1:1"}, {Address: "127.0.0.2:1"}}
+	require.NoError(t, h.reloadConfig())
+	h.config.ROASources, h.config.Peers = h.config.ROASources[:1], h.config.Peers[1:]
+	startTime := time.Now()
+	require.NoError(t, h.reloadConfig())
+	require.Less(t, time.Since(startTime), model.Cycle(time.Hour).RefreshTimeout())
 }

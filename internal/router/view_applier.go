@@ -82,14 +82,14 @@ func (a *viewApplier) followViews(ctx context.Context) error {
 }
 
 // waitForOrigins returns once the table and the exports reflect the client's ROAs, or at deadline.
-// A source that has not answered yet gets a refresh timeout to do so.
+// An added source that has not answered yet gets a refresh timeout to do so.
 func (a *viewApplier) waitForOrigins(deadline time.Time) {
 	const pollInterval = 5 * time.Millisecond
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	for start := clock.Now(); !a.hasStopped.Load() && clock.Sleep(ctx, pollInterval); {
 		origins := a.client.GetOrigins()
-		if origins == a.revalidatedOrigins.Load() && (origins.IsSynchronized || clock.Now()-start >= a.cycle.RefreshTimeout()) {
+		if origins == a.revalidatedOrigins.Load() && (!origins.AwaitsAddedSource || clock.Now()-start >= a.cycle.RefreshTimeout()) {
 			a.delayed.waitUntilFinished(ctx)
 			return
 		}

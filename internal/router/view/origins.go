@@ -27,6 +27,8 @@ type SourceSummary struct {
 	ExpectsView bool
 	// IsSynchronized means that every [[roa_source]] has delivered its data, and every standard cache has done so or failed.
 	IsSynchronized bool
+	// AwaitsAddedSource means that a source that the latest SetCaches added keeps IsSynchronized false.
+	AwaitsAddedSource bool
 	// FailedSourceCount counts the ROA-only sources whose latest query failed.
 	FailedSourceCount int
 	// isPartial means that the view's payloads are missing. One of them could authorize a route
@@ -96,7 +98,8 @@ func (s *selector) getOwnROAs(candidate *source, now time.Duration) *roa.Table {
 // replaceSources keeps the payloads of removed ROA-only sources until the added sources, which may replace them, have answered.
 func (s *selector) replaceSources(next []*source, now time.Duration) {
 	for _, candidate := range next {
-		if len(s.sources) > 0 && !slices.Contains(s.sources, candidate) {
+		candidate.isAdded = !slices.Contains(s.sources, candidate)
+		if len(s.sources) > 0 && candidate.isAdded {
 			candidate.awaitedUntil = now + s.cycle.FreshnessLimit()
 		}
 	}
@@ -126,6 +129,7 @@ func (s *selector) updateOrigins(now time.Duration) {
 		}
 		if candidate.retained == nil && (candidate.isROASource || candidate.isPlainTCP && !candidate.hasFailed) {
 			next.IsSynchronized = false
+			next.AwaitsAddedSource = next.AwaitsAddedSource || candidate.isAdded
 		}
 	}
 	if !slices.ContainsFunc(s.sources, func(candidate *source) bool { return candidate.retained == nil && now < candidate.awaitedUntil }) {
