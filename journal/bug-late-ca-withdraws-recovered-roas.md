@@ -11,3 +11,9 @@ Test: `TestFirstPublicationReplacesRevokedROAsInOneStep`.
 
 Cost: that publication, with any revocation in it, is later by the time of signing: 2.6 s for 1,000 objects. To keep the revocation deadline, the wait
 ends after a minute or half a cycle, and the gap then remains. At a 10 s cycle that happened with four labs on three cores, and not with two.
+This remainder is open: `knownissues/scripts/slow-signing-withdraws-recovered-roas` shows it with 5,000 objects at a 5 s cycle.
+
+The wait also held back emergencies, as a model found in a review of the fix. At a 10 s cycle, `--emergency --all-keys` began its switch after 4.6 s,
+so a full drain would have revoked after 0.96 cycle, against the bound of 0.6. An unfinished emergency or an unpublished emergency revocation
+now ends the wait, and the same command revoked after 0.5 s. The payloads are then missing until they are signed, as in 8d20c4c.
+Test: `TestEmergencyEndsTheWaitForReplacementROAs`.

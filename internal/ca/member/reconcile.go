@@ -76,8 +76,11 @@ func (m *member) applyEvidence(ctx context.Context, gates []api.GateQuery, evide
 func (m *member) reconcilePublication(routers []*managedRouter) {
 	desired := &publisher.Desired{Certificates: map[string][]byte{}, RevokedSerials: map[string]time.Time{}}
 	revokedBySKI := map[model.SKI]bool{}
+	hasEmergency := false
 	for _, router := range routers {
+		hasEmergency = hasEmergency || router.machine.HasEmergency()
 		for _, key := range router.machine.Keys {
+			hasEmergency = hasEmergency || key.RevokedBy.Emergency && !key.IsAcknowledged()
 			revokedBySKI[key.SKI] = key.State == api.KeyRevoked
 			if revokedBySKI[key.SKI] {
 				desired.RevokedSerials[key.Serial] = key.ExpiresAt
@@ -86,6 +89,7 @@ func (m *member) reconcilePublication(routers []*managedRouter) {
 			}
 		}
 	}
+	defer m.Publisher.SetEmergency(hasEmergency) // After SetDesired, so that the first publication has the revocation.
 	if previous := m.Publisher.GetDesired(); previous != nil &&
 		maps.EqualFunc(previous.Certificates, desired.Certificates, bytes.Equal) &&
 		maps.Equal(previous.RevokedSerials, desired.RevokedSerials) {

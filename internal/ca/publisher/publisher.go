@@ -141,6 +141,7 @@ type Publisher struct {
 	publicationCount atomic.Uint64
 	// isROASignerWaiting makes the next read-back wake the roaSigner.
 	isROASignerWaiting atomic.Bool
+	hasEmergency       atomic.Bool
 
 	// The remaining fields belong to the goroutine of synchronizePoint.
 	state     State
@@ -169,6 +170,9 @@ func New(options Options) *Publisher {
 
 // SetDesired replaces the certificates and revocations. The first RecoverFunc must have called it.
 func (p *Publisher) SetDesired(desired *Desired) { p.desired.storeValue(desired) }
+
+// SetEmergency sets whether an emergency's deadline applies. While it does, no publication waits for ROAs.
+func (p *Publisher) SetEmergency(hasEmergency bool) { p.hasEmergency.Store(hasEmergency) }
 
 // GetDesired returns the last argument of SetDesired, or nil.
 func (p *Publisher) GetDesired() *Desired { return p.desired.value.Load() }

@@ -82,7 +82,7 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 }
 
 // waitForReplacementROAs returns the roaSigner's update if a publication without it would withdraw ROAs, as after a recovery
-// that has lost their replacement or a CA key rollover. It returns nil if the roaSigner has none in time.
+// that has lost their replacement or a CA key rollover. It returns nil if the roaSigner has none before the timeout or an emergency.
 func (p *Publisher) waitForReplacementROAs(ctx context.Context) *roaUpdate {
 	point := p.point.Load()
 	if p.roaPayloads.value.Load() == nil || len(point.objects.selectUnusableROAs()) == 0 ||
@@ -92,7 +92,7 @@ func (p *Publisher) waitForReplacementROAs(ctx context.Context) *roaUpdate {
 	ctx, cancel := context.WithTimeout(ctx, min(replacementTimeout, p.options.Cycle/2))
 	defer cancel()
 	p.roaPayloads.notifyConsumer()
-	for p.roaUpdate.Load() == nil && p.roaAttemptPoint.Load() != point {
+	for p.roaUpdate.Load() == nil && p.roaAttemptPoint.Load() != point && !p.hasEmergency.Load() {
 		if !clock.Sleep(ctx, desiredPollInterval) {
 			break
 		}

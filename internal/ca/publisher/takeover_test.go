@@ -126,3 +126,16 @@ func TestTakeoverKeepsNoDeletedOrUnverifiedPayload(t *testing.T) {
 		require.Equal(t, payloads[:1], point.listInheritedPayloads(payloads[:1]))
 	}
 }
+
+func TestEmergencyEndsTheWaitForReplacementROAs(t *testing.T) {
+	p := createOffline()
+	p.options.Cycle = time.Hour
+	p.SetROAs(createPayloads(1)) // No roaSigner runs.
+	p.storePoint(publishedPoint{objects: objectSet{"replaced.roa": {}}, issuers: *p.issuers.Load()})
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	time.AfterFunc(2*desiredPollInterval, func() { p.SetEmergency(true) })
+	require.Nil(t, p.waitForReplacementROAs(ctx))
+	require.True(t, p.hasEmergency.Load(), "the wait ended before the emergency")
+	require.NoError(t, ctx.Err())
+}
