@@ -26,10 +26,11 @@ var (
 )
 
 // checkGrowth lets the trust anchor use the reserve whatever its size: its ROAs are copies of those that the quota has admitted.
-func (q federationQuota) checkGrowth(asn uint32, previous, next, others int) error {
+// retained is the trust anchor's part of others, which counts only towards totalLimit.
+func (q federationQuota) checkGrowth(asn uint32, previous, next, others, retained int) error {
 	limit := q.totalLimit
 	if asn != 0 && next > q.reservedPerMember {
-		limit = q.sharedLimit
+		limit = min(limit, q.sharedLimit+retained)
 	}
 	if next > previous && others+next > limit {
 		return fmt.Errorf("%d %s, with the %d of other members, exceed the federation's quota of %d", next, q.unit, others, limit)
@@ -115,10 +116,11 @@ func (c *usageCache) checkQuotas(s *state, asn uint32, nextObjects map[string][]
 			others.ByteCount += usage.ByteCount
 		}
 	}
-	if err := payloadQuota.checkGrowth(asn, previous.PayloadCount, next.PayloadCount, others.PayloadCount); err != nil {
+	retained := c.getUsage(s, 0)
+	if err := payloadQuota.checkGrowth(asn, previous.PayloadCount, next.PayloadCount, others.PayloadCount, retained.PayloadCount); err != nil {
 		return err
 	}
-	return byteQuota.checkGrowth(asn, previous.ByteCount, next.ByteCount, others.ByteCount)
+	return byteQuota.checkGrowth(asn, previous.ByteCount, next.ByteCount, others.ByteCount, retained.ByteCount)
 }
 
 // checkUploadQuota applies the byte quotas to uploads, which replicas hold beside the published ROAs.
@@ -130,7 +132,8 @@ func (s *state) checkUploadQuota(asn uint32, uploaded map[string][]byte) error {
 			otherBytes += measureROAFiles(other.Upload.Objects).ByteCount
 		}
 	}
+	retainedBytes := measureROAFiles(s.getPublisher(0).Upload.Objects).ByteCount
 	// A member can always replace what it has published.
 	return cmp.Or(usage.CheckQuota(),
-		byteQuota.checkGrowth(asn, measureROAFiles(s.getPublisher(asn).Objects).ByteCount, usage.ByteCount, otherBytes))
+		byteQuota.checkGrowth(asn, measureROAFiles(s.getPublisher(asn).Objects).ByteCount, usage.ByteCount, otherBytes, retainedBytes))
 }

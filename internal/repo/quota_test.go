@@ -70,6 +70,22 @@ func TestLargeMembersLeaveRoomForSmallOnesAndForRevocations(t *testing.T) {
 	require.Less(t, payloadQuota.totalLimit, rtr.MaxROACount)
 }
 
+func TestRetainedOriginsCountOnlyTowardsTheTotalQuota(t *testing.T) {
+	current := newEmptyState()
+	current.Publishers = map[uint32]*publisher{}
+	for asn, payloadCount := range map[uint32]int{0: 60_000, 1: 1_000_000, 2: 1_000_000, 3: 900_000} {
+		current.Publishers[asn] = &publisher{Objects: listROAFiles(payloadCount), LastSerial: 1}
+	}
+	checkPayloads := func(payloadCount int) error {
+		next := listROAFiles(payloadCount)
+		return new(usageCache).checkQuotas(current, firstASN, next, publication.DiffObjects(nil, next))
+	}
+	require.NoError(t, checkPayloads(100_000))
+	require.ErrorContains(t, checkPayloads(110_000), "quota of 3060000")
+	current.Publishers[0].Objects = listROAFiles(1_010_000) // An earlier release accepted more than a member's quota.
+	require.ErrorContains(t, checkPayloads(100_000), "quota of 4000000")
+}
+
 func TestWriteRateLimitsOneMemberButNoRevocation(t *testing.T) {
 	var rates writeRates
 	now := time.Now()
