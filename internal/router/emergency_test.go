@@ -183,3 +183,17 @@ func TestEmergencyDoesNotExtendAPostponement(t *testing.T) {
 	waitForValue(t, "UPDATEs", 2, func() int { return readField(signed, &signed.updateCount) })
 	assert.Less(t, time.Since(startTime), 20*time.Second, "the pause lasts 30 s")
 }
+
+func TestEmergencyDoesNotPauseTheSigningOfUnsignedRoutes(t *testing.T) {
+	h := newHarness(t, 10*time.Minute)
+	newKey := newTestKey(t, routerASN)
+	upstream, signed, _ := h.startFabric()
+	h.publishKeys(h.originKey, h.upstreamKey, newKey)
+	upstream.announceRoutes(0, 1, h.upstreamKey)
+	signed.waitForRoutes(1, nil)
+	h.probeKey(h.originKey, true)
+	startTime := time.Now()
+	h.deliverKey(newKey)
+	signed.waitForRoutes(1, newKey)
+	assert.Less(t, time.Since(startTime), 20*time.Second, "the pause lasts 30 s")
+}

@@ -119,3 +119,13 @@ func TestReloadDoesNotWaitForAROASourceThatItKeeps(t *testing.T) {
 	require.NoError(t, h.reloadConfig())
 	require.Less(t, time.Since(startTime), model.Cycle(time.Hour).RefreshTimeout())
 }
+
+func TestReloadWaitsForAStalledRevalidationOnlyForARefreshTimeout(t *testing.T) {
+	t.Parallel()
+	const cycle = 2 * time.Second
+	stalled := &viewApplier{cycle: model.Cycle(cycle), client: view.NewClient(view.Options{Cycle: cycle})}
+	stalled.revalidatedOrigins.Store(&view.Origins{})
+	deadline := time.Now().Add(10 * time.Second)
+	stalled.waitForOrigins(deadline)
+	require.Positive(t, time.Until(deadline))
+}

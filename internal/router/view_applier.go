@@ -82,14 +82,14 @@ func (a *viewApplier) followViews(ctx context.Context) error {
 }
 
 // waitForOrigins returns once the table and the exports reflect the client's ROAs, or at deadline.
-// An added source that has not answered yet gets a refresh timeout to do so.
+// An added source that does not answer, or a busy peer, delays it by at most a refresh timeout.
 func (a *viewApplier) waitForOrigins(deadline time.Time) {
 	const pollInterval = 5 * time.Millisecond
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	ctx, cancel := context.WithTimeout(context.Background(), min(time.Until(deadline), a.cycle.RefreshTimeout()))
 	defer cancel()
-	for start := clock.Now(); !a.hasStopped.Load() && clock.Sleep(ctx, pollInterval); {
+	for !a.hasStopped.Load() && clock.Sleep(ctx, pollInterval) {
 		origins := a.client.GetOrigins()
-		if origins == a.revalidatedOrigins.Load() && (!origins.AwaitsAddedSource || clock.Now()-start >= a.cycle.RefreshTimeout()) {
+		if origins == a.revalidatedOrigins.Load() && !origins.AwaitsAddedSource {
 			a.delayed.waitUntilFinished(ctx)
 			return
 		}

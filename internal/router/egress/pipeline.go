@@ -157,8 +157,8 @@ func (p *Pipeline) SetSigningKey(tx *rib.Tx, key *SigningKey) {
 		if !sender.isSigning() {
 			continue
 		}
-		if key == nil {
-			// Going unsigned can precede a revocation, so it is neither paused nor postponed.
+		if key == nil || previous == nil {
+			// Going unsigned can precede a revocation, and a peer can reject unsigned routes, so neither change is paused or postponed.
 			sender.queue.resignAdvertised(laneEmergency)
 		} else {
 			sender.queue.resignAdvertised(laneResigns)
