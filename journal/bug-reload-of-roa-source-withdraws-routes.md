@@ -10,3 +10,4 @@ lost up to 26,624 of 60,000 routes that both files export.
 **Test.** `TestReloadThatAddsOrRemovesAROASourceWithItsRuleWithdrawsNoRoute`, and the tester's script.
 
 **Cost.** Such a pause lasts up to a refresh timeout longer while a source has not answered. After that the new file applies without that source's ROAs, as at a start.
+[Bug 457](bug-reload-pause-waits-for-busy-peer.md) limits the whole wait to that timeout, which leaves a remainder open.
