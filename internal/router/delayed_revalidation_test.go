@@ -17,6 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/view"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -72,7 +73,8 @@ func TestBusyPeerDelaysOnlyTheRevalidationOfItsOwnRoutes(t *testing.T) {
 	for index, prefix := range prefixes[:2] {
 		validator.invalidCount.Add(1)
 		a.revalidateForView(&revalidation{
-			current: &validationSnapshot{}, hasOriginChanged: func(changed netip.Prefix) bool { return changed == prefix.Netip() },
+			current:          &validationSnapshot{origins: &view.Origins{}},
+			hasOriginChanged: func(changed netip.Prefix) bool { return changed == prefix.Netip() },
 		})
 		waitForValue(t, "origin-invalid routes of the idle peer", index+1, func() int { return countInvalid(idle) })
 	}
@@ -83,5 +85,26 @@ func TestBusyPeerDelaysOnlyTheRevalidationOfItsOwnRoutes(t *testing.T) {
 	waitForValue(t, "delayed receivers", 0, func() int {
 		_, delayed := a.delayed.splitReceivers(a.ingress.ListReceivers())
 		return len(delayed)
+	})
+}
+
+func TestRoutesWithOneOriginAreRevalidatedInOneStep(t *testing.T) {
+	t.Parallel()
+	a := &viewApplier{table: rib.NewTable()}
+	t.Cleanup(a.table.Close)
+	a.ingress = ingress.NewPipeline(ingress.Options{
+		Table: a.table, ASN: routerASN, RevalidationTimeout: time.Minute,
+		GetValidator: func() ingress.Validator { return &originValidator{} }, BeforeCommit: func(*rib.Tx) {},
+	})
+	receiver := addReceiverWithRoutes(t, a, "customer", makePrefix(0))
+	work := &revalidation{current: &validationSnapshot{origins: &view.Origins{}}, hasOriginChanged: func(netip.Prefix) bool { return true }}
+	a.table.Read(func(tx *rib.ReadTx) {
+		index, _ := tx.FindPrefix(makePrefix(0), 0)
+		usable := tx.GetLatest(receiver.Source(), index)
+		rejected := usable
+		rejected.State = model.RouteFiltered
+		for _, step := range work.listSteps(nil) {
+			require.Equal(t, step.Matches(tx, index, usable), step.Matches(tx, index, rejected))
+		}
 	})
 }

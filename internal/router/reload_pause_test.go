@@ -113,6 +113,7 @@ func TestReloadDoesNotWaitForAROASourceThatItKeeps(t *testing.T) {
 	h := newHarness(t, time.Hour)
 	h.startFabric()
 	h.config.ROASources = []view.ROASourceConfig{{Address: "127.0.0.1:1"}, {Address: "127.0.0.2:1"}}
+	h.config.Peers = h.config.Peers[1:] // With a second step, the reload waits a refresh timeout for the added sources.
 	require.NoError(t, h.reloadConfig())
 	h.config.ROASources, h.config.Peers = h.config.ROASources[:1], h.config.Peers[1:]
 	startTime := time.Now()

@@ -3,9 +3,11 @@ package router
 import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/ingress"
+	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
 	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 // revalidateForView re-evaluates the stored routes whose state the switch to work.current can change,
@@ -38,13 +40,18 @@ func (w *revalidation) listSteps(receivers []*ingress.Receiver) (steps []ingress
 		},
 	})
 	if w.hasOriginChanged != nil {
-		// A route that the ROAs now admit must be usable before the route that it replaces is rejected.
-		for _, includesAll := range []bool{false, true} {
+		// The routes that the new ROAs contradict go last, so that their replacements are usable by then.
+		for _, matchesInvalid := range []bool{false, true} {
+			var attributes policy.Attributes
 			steps = append(steps, ingress.RevalidationStep{
 				Cause: transition.CauseOrigin, GetScope: func(*rib.ReadTx) rib.Scope { return rib.WholeTable() },
 				Matches: func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
-					isRejected := route.State == model.RouteOriginInvalid || route.State == model.RouteFiltered
-					return (includesAll || isRejected) && w.hasOriginChanged(tx.GetPrefix(index).Netip())
+					prefix := tx.GetPrefix(index).Netip()
+					if !w.hasOriginChanged(prefix) {
+						return false
+					}
+					tx.LoadReceived(route.Path, &attributes)
+					return (w.current.origins.Validate(prefix, attributes.GetOriginASN(w.ownASN)) == roa.Invalid) == matchesInvalid
 				},
 			})
 		}

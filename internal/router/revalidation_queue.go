@@ -14,6 +14,7 @@ import (
 // batches, so it runs beside the withdrawal of keys, which must wait for no peer.
 type revalidation struct {
 	current        *validationSnapshot
+	ownASN         uint32
 	added, removed []model.KeyID
 	// hasOriginChanged is nil if the ROAs are the same.
 	hasOriginChanged func(netip.Prefix) bool

@@ -128,7 +128,7 @@ func (a *viewApplier) waitForReceivedInput(ctx context.Context) {
 // switchSnapshot queues the revalidation of the routes that the switch affects. From the switch on no route is
 // accepted under a removed key; the stored ones are invalidated in the transactions that follow.
 func (a *viewApplier) switchSnapshot(current *validationSnapshot, added, removed []model.KeyID) {
-	work := &revalidation{current: current, added: added}
+	work := &revalidation{current: current, ownASN: a.signing.asn, added: added}
 	if len(added) > 0 {
 		work.resumeExpiry = a.ingress.SuspendPredecessorExpiry()
 	}

@@ -27,7 +27,7 @@ type SourceSummary struct {
 	ExpectsView bool
 	// IsSynchronized means that every [[roa_source]] has delivered its data, and every standard cache has done so or failed.
 	IsSynchronized bool
-	// AwaitsAddedSource means that a source that the latest SetCaches added keeps IsSynchronized false.
+	// AwaitsAddedSource means that a source that was added by the latest SetCaches, or shortly before it, keeps IsSynchronized false.
 	AwaitsAddedSource bool
 	// FailedSourceCount counts the ROA-only sources whose latest query failed.
 	FailedSourceCount int
@@ -98,8 +98,12 @@ func (s *selector) getOwnROAs(candidate *source, now time.Duration) *roa.Table {
 // replaceSources keeps the payloads of removed ROA-only sources until the added sources, which may replace them, have answered.
 func (s *selector) replaceSources(next []*source, now time.Duration) {
 	for _, candidate := range next {
-		candidate.isAdded = !slices.Contains(s.sources, candidate)
-		if len(s.sources) > 0 && candidate.isAdded {
+		isNew := !slices.Contains(s.sources, candidate)
+		if isNew {
+			candidate.addedAt = now
+		}
+		candidate.isAdded = now-candidate.addedAt < s.cycle.RefreshTimeout()
+		if len(s.sources) > 0 && isNew {
 			candidate.awaitedUntil = now + s.cycle.FreshnessLimit()
 		}
 	}
