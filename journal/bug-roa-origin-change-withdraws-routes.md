@@ -12,3 +12,4 @@ the others. [Bug 450](bug-roa-change-precedes-new-selection.md) is the same loss
 
 **Cost.** A ROA change scans the table twice and validates the affected rejected routes twice. Newly invalid routes go after the first pass. That was
 not measured.
+[Bug 461](bug-roa-repair-withdraws-customer-routes.md) changed how the passes are split.
