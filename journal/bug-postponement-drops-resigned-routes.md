@@ -10,4 +10,6 @@ lacked 5,905 of 10,000 routes after 12 s. 8d20c4c shows it too.
 
 **Test.** `TestEmergencyDoesNotExtendAPostponement`, and the script.
 
-**Cost.** Rollovers that an emergency interrupts coalesce less, so a route can be signed more often. That was not measured.
+**Cost.** Rollovers that an emergency interrupts coalesce less, so a route can be signed more often.
+A model tester measured it (463): five rollovers on one path that started during a pause sent 2.4 to 3.4 UPDATEs per prefix instead of 1.0 to 1.2,
+and lost no route.
