@@ -9,4 +9,4 @@ It got a new key at once, but a neighbour with `require_bgpsec` lacked 4,096 rou
 
 **Test.** `TestEmergencyDoesNotPauseTheSigningOfUnsignedRoutes`, and the tester's script.
 
-**Cost.** A concurrent emergency's re-signs share that lane, and its drain waits for it. That was not measured.
+**Cost.** A concurrent emergency's re-signs share that lane, and its drain waits for it. That is [bug 464](bug-first-key-delays-unrelated-emergency.md).
