@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -142,6 +144,15 @@ func useDirectory(directory string, use func(*store.Store, consensus.DiskState) 
 	return errors.Join(err, durable.ApplyDirectoryOwner(directory), lock.Close())
 }
 
+// useDirectoryIfExists is useDirectory, but calls use with a nil store and a blank state if directory is missing.
+// A replica could not open a directory that root's command had created.
+func useDirectoryIfExists(directory string, use func(*store.Store, consensus.DiskState) error) error {
+	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		return use(nil, consensus.DiskState{})
+	}
+	return useDirectory(directory, use)
+}
+
 // replayLog applies every entry of disk. A stopped replica cannot tell which of them were acknowledged.
 func replayLog(disk consensus.DiskState) (*state, error) {
 	current, err := decodeRecord[state](disk.Snapshot.Data)
@@ -164,7 +175,7 @@ func ReadStatus(settings *Config) (status api.RepoStatus, err error) {
 	if credentials, err := identity.Load(settings.TLS); err == nil {
 		name = credentials.Identity().Name
 	}
-	err = useDirectory(settings.DataDirectory.String(), func(_ *store.Store, disk consensus.DiskState) error {
+	err = useDirectoryIfExists(settings.DataDirectory.String(), func(_ *store.Store, disk consensus.DiskState) error {
 		content, err := replayLog(disk)
 		if err == nil {
 			status = describeReplica(content, disk.GetStatus())
@@ -190,7 +201,7 @@ func Recover(settings *Config, absentNames []string) error {
 		return config.InputErrorf("at most %d of %d replicas may be absent; start the others with empty data directories",
 			len(names)/2, len(names))
 	}
-	return useDirectory(settings.DataDirectory.String(), func(storage *store.Store, disk consensus.DiskState) error {
+	return useDirectoryIfExists(settings.DataDirectory.String(), func(storage *store.Store, disk consensus.DiskState) error {
 		if len(disk.Snapshot.Data) == 0 {
 			return config.InputErrorf("%s holds no repository to recover", settings.DataDirectory)
 		}

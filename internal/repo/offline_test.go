@@ -94,3 +94,13 @@ func TestOfflineCommandsOfRootLeaveFilesToTheDirectoryOwner(t *testing.T) {
 		require.EqualValues(t, serviceID, testutil.Must(entry.Info()).Sys().(*syscall.Stat_t).Uid, entry.Name())
 	}
 }
+
+func TestStatusAndRecoveryCreateNoDataDirectory(t *testing.T) {
+	var settings Config
+	settings.DataDirectory = config.Path(t.TempDir())
+	expected := testutil.Must(ReadStatus(&settings))
+	settings.DataDirectory += "/missing"
+	require.Equal(t, expected, testutil.Must(ReadStatus(&settings)))
+	require.ErrorContains(t, Recover(&settings, nil), "holds no repository")
+	require.NoDirExists(t, settings.DataDirectory.String())
+}
