@@ -244,7 +244,7 @@ func TestLaterEnrolmentExtendsNoRevocationBeforeTheLedger(t *testing.T) {
 		h.enrolMember(t, time.Hour, 0xcc)
 		h.addEntry(0, 0, ledger.Entry{Kind: ledger.KindHistoryImported})
 		report := h.buildReport(time.Time{}, time.Time{})
-		require.Equal(t, []time.Time{endedAt, endedAt}, []time.Time{report.Emergencies[0].EndedAt, report.Missing[0].To})
+		require.Equal(t, []time.Time{getDay(5), endedAt}, []time.Time{report.Emergencies[0].EndedAt, report.Missing[0].To})
 	}
 }
 

@@ -55,8 +55,10 @@ func listMemberRevocations(member ledger.Member, keysByEnrolmentEnd map[uint64][
 			entry.isUpperBound, entry.Note = true, noteUnrecordedRequest
 		case revocation.At.Before(summary.StartedAt) && len(keys) == 0:
 			entry.EndedAt = summary.StartedAt
-			if findImporterCertification(member).At.After(revocation.At) {
-				entry.EndedAt = findEndOfImportedEnrolments(member, summary)
+			for _, certification := range append(slices.Clip(member.FormerCertifications), member.Certification) {
+				if certification.At.After(revocation.At) {
+					entry.EndedAt = clock.SelectEarlier(entry.EndedAt, certification.At)
+				}
 			}
 			entry.isUpperBound, entry.Note = true, noteUnrecordedPublication
 		}
