@@ -9,5 +9,8 @@ Fix: status 409. A replica of v0.2.0 that is asked first still has no check.
 Test: `TestReplacementThatLeavesNoQuorumIsRefused`. Cost: the refusal of a replica that reaches too few others is final.
 
 Open: the check is the replica's, so v0.2.0 applies such a replacement; see [the script](../knownissues/scripts/previous-release-replica-removes-majority).
-The command cannot make it instead, since `--server` may name one replica, whose status has no address of another. Asking upgraded replicas first
-would cover only the lists that include one, and was not tried.
+The command cannot make it instead, since `--server` may name one replica, whose status has no address of another.
+
+Attempt: the command asked the replicas in descending order of `max_format_version`. The script passed, but still failed with only the v0.2.0
+replica in `--server`. Release 8d20c4c also lacks the check and reports the current format version, so the order cannot avoid it.
+Refusing replicas of v0.2.0 would prevent the replacement of a dead one before the upgrade. The attempt was undone.

@@ -5,6 +5,11 @@ router keys stay valid, and no federation node raises an alarm.
 
 Cause: a standby publishes its directory's TLS revocations, which need no lease. Only the active trust anchor can revoke the CA certificate.
 
-Open; see [the script](../knownissues/scripts/standby-publishes-partial-member-revocation). No fix was tried. The root has one CRL, so withholding it
-would also withhold a `tls revoke` of that directory, and passing the request to the active host needs a new message. The command's error and the
-guide now say to repeat it on the active host.
+Open; see [the script](../knownissues/scripts/standby-publishes-partial-member-revocation). The command's error and the guide say to repeat it
+on the active host. The root has one CRL, so withholding it would also withhold a `tls revoke` of that directory.
+
+Attempt: the standby watched its members directory and appended each request as `member_revoked`, which the repository accepted without the lease.
+The active trust anchor then withdrew the keys. The script passed, as did two earlier scripts that revoke at a standby and the repository's ledger
+and lease tests. So a fix looks possible, and no failure was seen. It was not kept, because no tester could examine it and it removes a fence:
+a deposed trust anchor could revoke a member for good, also by an import from its outdated directory. A standby's old pending requests would
+take effect at the upgrade, and replicas of earlier releases would refuse the entry.

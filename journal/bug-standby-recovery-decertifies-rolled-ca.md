@@ -14,3 +14,8 @@ and the publication point after each rollover. The copy follows the entry by abo
 Open: so does a standby that was down from before the rollover until the recovery. No surviving trust anchor or replica then knows the new key,
 and the member has destroyed the old one. In a run its routes stayed valid, but its CA could not publish until `federation certify --replace`; see
 [the script](../knownissues/scripts/absent-standby-locks-out-rolled-ca).
+
+Failed attempt: a CA without a certificate wrote its finished rollover's record again in phase `revoke`, since the old key has signed that succession.
+The repository accepted records without a lease or a certified key, and the trust anchor took the old key's `.revoked` certificate as the basis for the
+successor. The script still ended at `ca_not_certified`; the remaining obstacle was not identified. The attempt also lets a key whose end was
+acknowledged, perhaps after a leak, name a successor: no survivor can tell the real succession from one signed later. It was undone.
