@@ -5,5 +5,6 @@ Bug 459, a remainder of 431. A model tester found it: the row of a revocation un
 Cause: the row ended at the enrolment whose CA imported the history, which need not be the next one.
 
 Fix: it ends at the first certification after the revocation, or at the start of the ledger. The `missing` period is unchanged.
+The first attempt changed only the rows with a recorded request time, so the test and the script, whose rows are estimated, still failed.
 
 Test: `TestLaterEnrolmentExtendsNoRevocationBeforeTheLedger`, one case of which had expected the longer row. Cost: none.

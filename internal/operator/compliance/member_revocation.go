@@ -48,23 +48,29 @@ func listMemberRevocations(member ledger.Member, keysByEnrolmentEnd map[uint64][
 			entry.StartedAt = rpki.EstimateIssueTime(revocation.At, summary.Time)
 			entry.isUpperBound = true
 			if len(keys) == 0 {
-				entry.EndedAt = clock.SelectLater(entry.StartedAt, findEndOfImportedEnrolments(member, summary))
+				endedAt := findNextEnrolmentTime(member, entry.StartedAt, findEndOfImportedEnrolments(member, summary))
+				entry.EndedAt = clock.SelectLater(entry.StartedAt, endedAt)
 				entry.Note = noteUnrecordedRequest
 			}
 		case revocation.Actor == ledger.WriterRepository:
 			entry.isUpperBound, entry.Note = true, noteUnrecordedRequest
 		case revocation.At.Before(summary.StartedAt) && len(keys) == 0:
-			entry.EndedAt = summary.StartedAt
-			for _, certification := range append(slices.Clip(member.FormerCertifications), member.Certification) {
-				if certification.At.After(revocation.At) {
-					entry.EndedAt = clock.SelectEarlier(entry.EndedAt, certification.At)
-				}
-			}
+			entry.EndedAt = findNextEnrolmentTime(member, revocation.At, summary.StartedAt)
 			entry.isUpperBound, entry.Note = true, noteUnrecordedPublication
 		}
 		entries = append(entries, entry)
 	}
 	return entries
+}
+
+// findNextEnrolmentTime returns the time of the first certification of member after start, or limit if that is earlier.
+func findNextEnrolmentTime(member ledger.Member, start, limit time.Time) time.Time {
+	for _, certification := range append(slices.Clip(member.FormerCertifications), member.Certification) {
+		if certification.At.After(start) {
+			limit = clock.SelectEarlier(limit, certification.At)
+		}
+	}
+	return limit
 }
 
 // findEndOfImportedEnrolments returns the time by which the enrolments of member before the importing one or the ledger had ended.
