@@ -209,4 +209,4 @@ At e418af9 it took 72 minutes on a two-core machine, and two tests failed: `key 
 product's fault, and cb1f18e fixed it.
 
 At 0c38544 the tests were divided among three two-core machines. Two parts passed. The third, `TestScenarios`, had logged no error when its machine
-had to be released during the last scenario file. A whole run at f1a33c1 was ended for the same reason after 55 minutes. No whole run has passed on two cores yet.
+had to be released during the last scenario file. A whole run at f1a33c1 was ended for the same reason after 55 minutes. The first whole run to pass on two cores is among the [final checks](final-checks.md).
