@@ -1,6 +1,6 @@
 //go:build knownissues
 
-// Package knownissues holds an expected-failure test for each known issue of the README.
+// Package knownissues holds an expected-failure test for each known issue of its README.md, and regression tests for fixed ones.
 package knownissues
 
 import (
@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,7 +32,7 @@ const (
 	maxTriggerCount = 3
 )
 
-var scriptLink = regexp.MustCompile(`\]\(knownissues/scripts/([a-z0-9-]+)\)`)
+var scriptLink = regexp.MustCompile(`\]\(scripts/([a-z0-9-]+)\)`)
 
 func listScripts() (names []string) {
 	for _, file := range testutil.Must(os.ReadDir(scriptDirectory)) {
@@ -63,30 +64,44 @@ func runScript(t *testing.T, name string) (exitCode int, output []byte) {
 	return command.ProcessState.ExitCode(), output
 }
 
-func TestReadmeListsEveryScript(t *testing.T) {
-	var linkedNames []string
-	for _, match := range scriptLink.FindAllSubmatch(testutil.Must(os.ReadFile("../README.md")), -1) {
-		linkedNames = append(linkedNames, string(match[1]))
+// listOpenIssues returns the names of the scripts that README.md links to.
+func listOpenIssues() (names []string) {
+	for _, match := range scriptLink.FindAllSubmatch(testutil.Must(os.ReadFile("README.md")), -1) {
+		names = append(names, string(match[1]))
 	}
-	require.ElementsMatch(t, listScripts(), linkedNames)
+	return names
 }
 
-func TestExpectedFailure(t *testing.T) {
+func TestReadmeLinksExist(t *testing.T) {
+	require.Subset(t, listScripts(), listOpenIssues())
+}
+
+func TestScript(t *testing.T) {
+	openIssues := listOpenIssues()
 	for _, name := range listScripts() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for range maxTriggerCount {
-				exitCode, output := runScript(t, name)
-				if exitCode == exitCodeCorrect {
-					t.Logf("the bug did not show:\n%s", output)
-					continue
-				}
-				require.Equal(t, exitCodeBug, exitCode, "set-up error:\n%s", output)
-				// Python also exits with 1 after an uncaught exception.
-				require.False(t, bytes.Contains(output, []byte("\nTraceback")), "set-up error:\n%s", output)
+			if slices.Contains(openIssues, name) {
+				requireExpectedFailure(t, name)
 				return
 			}
-			t.Error("the bug no longer shows: replace its script and its line in README.md with a regression test")
+			exitCode, output := runScript(t, name)
+			require.Equal(t, exitCodeCorrect, exitCode, "%s", output)
 		})
 	}
+}
+
+func requireExpectedFailure(t *testing.T, name string) {
+	for range maxTriggerCount {
+		exitCode, output := runScript(t, name)
+		if exitCode == exitCodeCorrect {
+			t.Logf("the bug did not show:\n%s", output)
+			continue
+		}
+		require.Equal(t, exitCodeBug, exitCode, "set-up error:\n%s", output)
+		// Python also exits with 1 after an uncaught exception.
+		require.False(t, bytes.Contains(output, []byte("\nTraceback")), "set-up error:\n%s", output)
+		return
+	}
+	t.Error("the bug no longer shows: delete its line in README.md, which makes the script a regression test")
 }

@@ -23,6 +23,8 @@ const (
 	FeatureMissingKeys
 	// FeatureStaleKeys lets a router that does not sign list the keys of its stale view, so that the peer can name the missing ones.
 	FeatureStaleKeys
+	// FeatureRelay lets a router reach its caches through the peer.
+	FeatureRelay
 )
 
 // Has reports whether f contains all of features.
