@@ -3,13 +3,14 @@ package bgp
 import (
 	"cmp"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"pathseal.example/pathseal/internal/base/host"
 )
 
 // gtsmTTL is the TTL with which both sides of a GTSM session send (RFC 5082).
@@ -32,7 +33,7 @@ func setTTLOptions(socket syscall.RawConn, remote netip.Addr, minTTL int) error 
 
 // prepareListenerForGTSM lets a SYN-ACK pass the check at remote. The listener serves peers without
 // GTSM too, so it cannot filter by TTL, and saves each SYN for acceptWithGTSM.
-func prepareListenerForGTSM(listener *net.TCPListener, remote netip.Addr) error {
+func prepareListenerForGTSM(listener host.Listener, remote netip.Addr) error {
 	socket, err := listener.SyscallConn()
 	if err != nil || remote.Is6() && getHostAddress(listener.Addr()).Is4() {
 		return err
@@ -44,7 +45,7 @@ func prepareListenerForGTSM(listener *net.TCPListener, remote netip.Addr) error 
 
 // acceptWithGTSM protects an accepted connection. It also checks the SYN's TTL, because the kernel
 // may have queued whole messages before the filter was set. A SYN cookie leaves no SYN to check.
-func acceptWithGTSM(connection *net.TCPConn, hops uint8) error {
+func acceptWithGTSM(connection host.Conn, hops uint8) error {
 	socket, err := connection.SyscallConn()
 	if err != nil || hops == 0 {
 		return err

@@ -4,8 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"net"
 	"time"
+
+	"pathseal.example/pathseal/internal/base/host"
 )
 
 // handshakeTimeout bounds the exchange of OPEN and KEEPALIVE.
@@ -13,7 +14,7 @@ const handshakeTimeout = 30 * time.Second
 
 // handshake is a connection in the OpenSent or OpenConfirm state.
 type handshake struct {
-	connection    *net.TCPConn
+	connection    host.Conn
 	isInbound     bool
 	local, remote openMessage
 	// offer is what local was created from.
@@ -24,7 +25,7 @@ type handshake struct {
 	isDeferred bool
 }
 
-func newHandshake(connection *net.TCPConn, isInbound bool) *handshake {
+func newHandshake(connection host.Conn, isInbound bool) *handshake {
 	// This fails only on a closed connection, which the next operation reports.
 	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
 	return &handshake{connection: connection, isInbound: isInbound, interfaceIndex: getInterfaceIndex(connection)}

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"pathseal.example/pathseal/internal/base/host"
 )
 
 const (
@@ -15,15 +17,15 @@ const (
 	zoneCheckInterval = time.Second
 )
 
-func openListener(address string) (*net.TCPListener, error) {
+func openListener(address string) (host.Listener, error) {
 	listenConfig := net.ListenConfig{KeepAlive: -1}
 	// Multipath TCP, the default for listeners, does not support TCP-MD5.
 	listenConfig.SetMultipathTCP(false)
-	listener, err := listenConfig.Listen(context.Background(), "tcp", address)
+	listener, err := host.ListenWithConfig(context.Background(), &listenConfig, address)
 	if err != nil {
 		return nil, fmt.Errorf("open BGP listener: %w", err)
 	}
-	return listener.(*net.TCPListener), nil
+	return listener, nil
 }
 
 // Addr returns the listening address.
@@ -34,9 +36,9 @@ func (s *Speaker) Addr() net.Addr {
 }
 
 // acceptConnections runs until listener is closed.
-func (s *Speaker) acceptConnections(listener *net.TCPListener) {
+func (s *Speaker) acceptConnections(listener host.Listener) {
 	for {
-		connection, err := listener.AcceptTCP()
+		connection, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -47,7 +49,7 @@ func (s *Speaker) acceptConnections(listener *net.TCPListener) {
 		}
 		origin := s.admitConnection(getHostAddress(connection.RemoteAddr()))
 		if origin != nil {
-			s.goroutines.Go(func() { s.identifyConnection(newHandshake(connection, true), origin) })
+			s.goroutines.Go(func() { s.identifyConnection(newHandshake(connection.(host.Conn), true), origin) })
 			continue
 		}
 		s.config.Logger.Debug("refused a BGP connection: unknown source or too many pending connections", "source", connection.RemoteAddr())
@@ -98,7 +100,7 @@ func (s *Speaker) replaceListener(interfaceIndex uint32) error {
 }
 
 // protectListener applies the GTSM and TCP-MD5 settings of the peer at address.
-func protectListener(listener *net.TCPListener, address netip.Addr, config *PeerConfig) (err error) {
+func protectListener(listener host.Listener, address netip.Addr, config *PeerConfig) (err error) {
 	if config.GTSMHops != 0 {
 		err = prepareListenerForGTSM(listener, address)
 	}
@@ -108,7 +110,7 @@ func protectListener(listener *net.TCPListener, address netip.Addr, config *Peer
 	return setListenerPassword(listener, address, config.MD5Password)
 }
 
-func setListenerPassword(listener *net.TCPListener, address netip.Addr, password string) error {
+func setListenerPassword(listener host.Listener, address netip.Addr, password string) error {
 	socket, err := listener.SyscallConn()
 	if err != nil {
 		return err

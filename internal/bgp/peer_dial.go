@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"pathseal.example/pathseal/internal/base/host"
 )
 
 // getZone returns the zone of the peer's address or, if that has none, of the listening address.
@@ -70,11 +72,11 @@ func (p *Peer) openConnection(ctx context.Context) (*handshake, error) {
 	if endpoint, err := netip.ParseAddrPort(destination); err == nil {
 		destination = netip.AddrPortFrom(withInterface(endpoint.Addr(), interfaceIndex), endpoint.Port()).String()
 	}
-	connection, err := dialer.DialContext(ctx, "tcp", destination)
+	connection, err := host.Dial(ctx, &dialer, destination)
 	if err != nil {
 		return nil, err
 	}
-	return newHandshake(connection.(*net.TCPConn), false), nil
+	return newHandshake(connection, false), nil
 }
 
 func (p *Peer) configureSocket(_, address string, socket syscall.RawConn) error {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"pathseal.example/pathseal/internal/base/host"
 )
 
 // notificationTimeout bounds the delivery of a NOTIFICATION to a peer that
@@ -31,7 +33,7 @@ type Session struct {
 	// HoldTime is the negotiated value. Zero disables keepalives.
 	HoldTime time.Duration
 
-	connection   *net.TCPConn
+	connection   host.Conn
 	socket       syscall.RawConn
 	sendHoldTime time.Duration
 	hasMarkers   bool
@@ -146,7 +148,7 @@ func (s *Session) releaseConnection() {
 
 // drainAndClose discards input until the peer closes its side. Closing with
 // unread input would reset the connection, which can lose a NOTIFICATION.
-func drainAndClose(connection *net.TCPConn) {
+func drainAndClose(connection host.Conn) {
 	if connection.SetReadDeadline(time.Now().Add(notificationTimeout)) == nil {
 		_, _ = io.Copy(io.Discard, connection)
 	}

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/pool"
 )
@@ -147,7 +148,7 @@ func (in *sessionInput) readOnce(descriptor uintptr) error {
 	in.socketMutex.Lock()
 	defer in.socketMutex.Unlock()
 	for {
-		count, err := transferBytes(syscall.SYS_READ, descriptor, in.buffer.data[in.end:])
+		count, err := host.TransferBytes(syscall.SYS_READ, descriptor, in.buffer.data[in.end:])
 		switch {
 		case count > 0:
 			in.end += count

@@ -123,7 +123,7 @@ func (r *rawPeer) establishSession(t *testing.T) (*net.TCPConn, *Session) {
 	h := r.dialSpeaker(t)
 	require.NoError(t, h.exchangeOpens())
 	require.NoError(t, h.exchangeKeepalives())
-	return h.connection, testutil.ReceiveValue(t, testTimeout, r.sessions)
+	return h.connection.(*net.TCPConn), testutil.ReceiveValue(t, testTimeout, r.sessions)
 }
 
 // discardMessages reads session in the background and returns its close reason.

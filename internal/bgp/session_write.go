@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/retry"
 )
@@ -164,7 +165,7 @@ func (s *Session) writeWithoutBlocking(data []byte) {
 	out := &s.output
 	count := 0
 	// The control writer retries after any error, and reports it.
-	_ = s.socket.Control(func(descriptor uintptr) { count, _ = transferBytes(syscall.SYS_WRITE, descriptor, data) })
+	_ = s.socket.Control(func(descriptor uintptr) { count, _ = host.TransferBytes(syscall.SYS_WRITE, descriptor, data) })
 	out.control = append(out.control[:0], data[count:]...)
 	out.startedBytes += uint64(count)
 	out.writtenBytes += uint64(count)

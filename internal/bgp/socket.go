@@ -10,9 +10,10 @@ import (
 	"os"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"pathseal.example/pathseal/internal/base/host"
 )
 
 // maxUnsentBytes limits the data that waits in the send buffer ahead of a
@@ -24,22 +25,6 @@ func controlSocket(socket syscall.RawConn, operation func(descriptor int) error)
 	var operationErr error
 	controlErr := socket.Control(func(descriptor uintptr) { operationErr = operation(int(descriptor)) })
 	return cmp.Or(controlErr, operationErr)
-}
-
-// transferBytes makes the system call SYS_READ or SYS_WRITE on a non-blocking socket. It does not tell the runtime of
-// a short transfer, because that wakes the runtime's monitor thread, which costs more than the transfer.
-func transferBytes(number, descriptor uintptr, buffer []byte) (int, error) {
-	var count uintptr
-	var errno syscall.Errno
-	if len(buffer) <= MaxMessageLength {
-		count, _, errno = syscall.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
-	} else {
-		count, _, errno = syscall.Syscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
-	}
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), nil
 }
 
 // limitUnsentBytes only improves latency, so it ignores an error.
@@ -68,7 +53,7 @@ func getUnacknowledgedByteCount(socket syscall.RawConn) (uint64, error) {
 func getQueueLength(socket syscall.RawConn, request uint) (uint64, error) {
 	var length uint32
 	err := controlSocket(socket, func(descriptor int) (err error) {
-		length, err = unix.IoctlGetUint32(descriptor, request)
+		length, err = host.GetQueueLength(descriptor, request)
 		return os.NewSyscallError("ioctl", err)
 	})
 	return uint64(length), err
@@ -77,7 +62,7 @@ func getQueueLength(socket syscall.RawConn, request uint) (uint64, error) {
 func getAcknowledgedByteCount(socket syscall.RawConn) (uint64, error) {
 	var info *unix.TCPInfo
 	err := controlSocket(socket, func(descriptor int) (err error) {
-		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		info, err = host.GetTCPInfo(descriptor)
 		return os.NewSyscallError("getsockopt TCP_INFO", err)
 	})
 	if err != nil {
@@ -147,7 +132,7 @@ func canonicalizeAddress(address netip.Addr) netip.Addr { return address.Unmap()
 // GetRoundTripTime returns the lowest round-trip time that TCP has measured, or 0 if it is unknown.
 func (s *Session) GetRoundTripTime() (roundTripTime time.Duration) {
 	_ = s.socket.Control(func(descriptor uintptr) { // It fails only on a closed socket.
-		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		info, err := host.GetTCPInfo(int(descriptor))
 		if err == nil && info.Min_rtt != math.MaxUint32 {
 			roundTripTime = time.Duration(info.Min_rtt) * time.Microsecond
 		}

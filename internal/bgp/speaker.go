@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/bgp/bfd"
 )
 
@@ -40,7 +40,7 @@ type Speaker struct {
 	bfdService    bfd.Service
 
 	mutex    sync.Mutex
-	listener *net.TCPListener
+	listener host.Listener
 	sources  map[netip.Addr]*source
 }
 

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"pathseal.example/pathseal/internal/base/host"
 )
 
 const (
@@ -94,7 +94,7 @@ type roundTripTimes struct{ minimum, smoothed time.Duration }
 // getRoundTripTimes returns zeros if TCP has no measurement.
 func getRoundTripTimes(socket syscall.RawConn) (times roundTripTimes) {
 	_ = socket.Control(func(descriptor uintptr) { // It fails only on a closed socket.
-		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		info, err := host.GetTCPInfo(int(descriptor))
 		if err == nil && info.Min_rtt != math.MaxUint32 {
 			times = roundTripTimes{time.Duration(info.Min_rtt) * time.Microsecond, time.Duration(info.Rtt) * time.Microsecond}
 		}

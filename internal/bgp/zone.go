@@ -7,6 +7,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"pathseal.example/pathseal/internal/base/host"
 )
 
 // Package net caches the names and indexes of interfaces for a minute, during which an interface can
@@ -37,7 +39,7 @@ func withInterface(address netip.Addr, index uint32) netip.Addr {
 }
 
 // getInterfaceIndex returns the interface of a connection to an IPv6 link-local address, and otherwise 0.
-func getInterfaceIndex(connection *net.TCPConn) (index uint32) {
+func getInterfaceIndex(connection host.Conn) (index uint32) {
 	socket, err := connection.SyscallConn()
 	if err != nil {
 		return 0

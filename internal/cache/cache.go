@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"path/filepath"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -108,7 +109,7 @@ func newListenerTask(address string, serve func(context.Context, net.Listener) e
 		if address == "" {
 			return nil
 		}
-		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+		listener, err := host.Listen(ctx, address)
 		if err != nil {
 			return err
 		}

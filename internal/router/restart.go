@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"pathseal.example/pathseal/internal/base/host"
 )
 
 const bootIDFileName = "boot-id.v1"
@@ -19,7 +21,7 @@ func ForgetPreviousStart(dataDirectory string) error {
 // case its forwarding state has survived. Without that knowledge the start counts as a first one.
 // hasRunBefore also covers a use before the boot.
 func detectRestart(dataDirectory string) (isRestart, hasRunBefore bool) {
-	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	bootID, err := host.ReadBootID()
 	if err != nil {
 		return false, false
 	}

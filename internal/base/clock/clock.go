@@ -4,28 +4,19 @@ package clock
 import (
 	"context"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"pathseal.example/pathseal/internal/base/host"
 )
 
 // Now returns the time since boot on CLOCK_BOOTTIME. Unlike the monotonic reading of time.Now, it
 // advances while the machine is suspended. Each call is a system call.
-func Now() time.Duration { return readClock(unix.CLOCK_BOOTTIME) }
+func Now() time.Duration { return host.ReadBootClock() }
 
 // ReadThreadCPUTime returns the CPU time of the calling thread. Differences are meaningful only
 // under runtime.LockOSThread.
-func ReadThreadCPUTime() time.Duration { return readClock(unix.CLOCK_THREAD_CPUTIME_ID) }
-
-func readClock(clockID int32) time.Duration {
-	var now unix.Timespec
-	// unix.ClockGettime announces a blocking call, which wakes the runtime's monitor thread.
-	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(clockID), uintptr(unsafe.Pointer(&now)), 0)
-	if errno != 0 {
-		panic("clock_gettime: " + errno.Error())
-	}
-	return time.Duration(now.Nano())
-}
+func ReadThreadCPUTime() time.Duration { return host.ReadKernelClock(unix.CLOCK_THREAD_CPUTIME_ID) }
 
 // Sleep waits for duration or until ctx ends, and reports whether ctx is still active.
 func Sleep(ctx context.Context, duration time.Duration) bool {

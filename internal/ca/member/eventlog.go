@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/ca/history"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/durable"
@@ -92,7 +93,7 @@ func (l *eventLog) flushLines() error {
 	if err != nil {
 		return errors.Join(err, l.truncatePartialLine())
 	}
-	return l.file.Sync()
+	return host.SyncFile(l.file)
 }
 
 // buildIndex reads the whole log. A line that it cannot use is a gap in the history, and not an

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"os/signal"
@@ -23,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pathseal.example/pathseal/internal/base/escape"
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -204,15 +204,15 @@ func (d *Daemon) Run(ctx context.Context, tasks ...func(context.Context) error) 
 
 func (d *Daemon) startServers(ctx context.Context, group *errgroup.Group) error {
 	if d.settings.APIListen != "" {
-		listener, err := net.Listen("tcp", d.settings.APIListen)
+		listener, err := host.Listen(ctx, d.settings.APIListen)
 		if err != nil {
 			return fmt.Errorf("api_listen: %w", err)
 		}
-		listener = tls.NewListener(listener, d.Credentials.NewServerConfig(false))
-		group.Go(func() error { return httpapi.Serve(ctx, listener, d.Mux, d.Logger) })
+		tlsListener := tls.NewListener(listener, d.Credentials.NewServerConfig(false))
+		group.Go(func() error { return httpapi.Serve(ctx, tlsListener, d.Mux, d.Logger) })
 	}
 	if d.settings.MetricsListen != "" {
-		listener, err := net.Listen("tcp", d.settings.MetricsListen)
+		listener, err := host.Listen(ctx, d.settings.MetricsListen)
 		if err != nil {
 			return fmt.Errorf("metrics_listen: %w", err)
 		}

@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"pathseal.example/pathseal/internal/base/host"
 )
 
 // WriteFile atomically replaces path with data. When it returns nil, the
@@ -51,7 +53,7 @@ func installFile(path string, source io.Reader, mode fs.FileMode, install func(t
 	if owner := findOwnerAsRoot(path); owner != nil {
 		_ = file.Chown(int(owner.Uid), int(owner.Gid)) // A root without CAP_CHOWN must still be able to write.
 	}
-	err = errors.Join(err, file.Sync(), file.Close())
+	err = errors.Join(err, host.SyncFile(file), file.Close())
 	if err == nil {
 		err = install(file.Name(), path)
 	}
@@ -111,7 +113,7 @@ func SyncDirectory(directory string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(host.SyncFile(file), file.Close())
 }
 
 // CreateDirectory is os.MkdirAll with every new entry flushed to stable storage.

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
@@ -33,11 +34,15 @@ type Client struct {
 	HTTP *http.Client
 }
 
+func dialServer(ctx context.Context, _, address string) (net.Conn, error) {
+	return host.Dial(ctx, &net.Dialer{Timeout: connectTimeout}, address)
+}
+
 // NewClient returns a Client that talks to the servers that accept approves.
 func NewClient(credentials *identity.Credentials, accept func(identity.Identity) bool) *Client {
 	return &Client{HTTP: &http.Client{
 		Transport: &renewingTransport{credentials: credentials, current: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+			DialContext:         dialServer,
 			TLSClientConfig:     credentials.NewClientConfig(accept),
 			TLSHandshakeTimeout: connectTimeout,
 			IdleConnTimeout:     clientIdleTimeout,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -20,7 +21,7 @@ func newDashboardCommand() *cobra.Command {
 			if err := daemon.ValidateAddress("--listen", listenAddress); err != nil {
 				return &config.InputError{Err: err}
 			}
-			listener, err := net.Listen("tcp", listenAddress)
+			listener, err := host.Listen(command.Context(), listenAddress)
 			if err != nil {
 				return err
 			}

@@ -38,6 +38,10 @@ func Run(routeCount int, work func()) {
 		work()
 		return
 	}
+	executor.Run(work)
+}
+
+func (threadExecutor) Run(work func()) {
 	finished := make(chan struct{})
 	task := func() {
 		startTime := time.Now()

@@ -51,13 +51,13 @@ type slotPool struct {
 var slots = slotPool{maxCount: runtime.GOMAXPROCS(0), hasIdleProcessors: hasIdleProcessors}
 
 // AcquireSlot precedes the preparation of a batch for Run.
-func AcquireSlot(priority Priority) { slots.acquire(priority) }
+func AcquireSlot(priority Priority) { executor.AcquireSlot(priority) }
 
 // GetMaxSlotCount returns the number of slots while the processors are free.
 func GetMaxSlotCount() int { return slots.maxCount }
 
 // ReleaseSlot follows Run.
-func ReleaseSlot() { slots.release() }
+func ReleaseSlot() { executor.ReleaseSlot() }
 
 func (p *slotPool) acquire(priority Priority) {
 	granted := make(chan struct{})

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/bgp"
 )
 
@@ -60,7 +61,7 @@ type kernelTable struct {
 
 // openKernelTable opens the table with the given number; 254 is the main one.
 func openKernelTable(id uint32) (*kernelTable, error) {
-	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
+	descriptor, err := host.OpenNetlinkSocket(0)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"pathseal.example/pathseal/internal/base/host"
 )
 
 const (
@@ -27,7 +29,7 @@ const (
 type subscription struct{ *os.File }
 
 func openSubscription(groups uint32, filter []unix.SockFilter, bufferBytes int) (subscription, error) {
-	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
+	descriptor, err := host.OpenNetlinkSocket(unix.SOCK_NONBLOCK)
 	if err != nil {
 		return subscription{}, fmt.Errorf("opening a netlink socket: %w", err)
 	}
