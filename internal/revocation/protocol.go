@@ -1,0 +1,69 @@
+package revocation
+
+import (
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+)
+
+// A replica's endpoints. None needs a leader.
+const (
+	// PathRequest takes a Request by POST, and returns a Receipt.
+	PathRequest = "/v1/revocations/request"
+	// PathRecords returns a Page by GET, and takes a Batch by POST.
+	PathRecords = "/v1/revocations"
+)
+
+// Parameters of a GET of PathRecords.
+const (
+	// ParameterCursor can be repeated. The page starts at the longest one that is of the replica's log.
+	ParameterCursor = "cursor"
+	// ParameterWait is the duration of a long-poll.
+	ParameterWait = "wait"
+)
+
+// Request asks for the emergency revocation of a key of the caller's network, or of any key if the caller is the federation's.
+type Request struct {
+	SKI model.SKI `json:"ski"`
+	// Actor and RequestedAt let a CA pass on an operator's request. They default to the caller and the present.
+	Actor       string    `json:"actor,omitempty"`
+	RequestedAt time.Time `json:"requested_at,omitzero"`
+	Reason      string    `json:"reason,omitempty"`
+	SuspectedAt time.Time `json:"suspected_at,omitzero"`
+}
+
+// Receipt says that a majority of the replicas has fsynced the record of a Request.
+type Receipt struct {
+	model.KeyID
+	Member    uint32    `json:"member"`
+	Router    string    `json:"router,omitempty"`
+	RevokedAt time.Time `json:"revoked_at"`
+	ExpiresAt time.Time `json:"expires_at"`
+	// IsInLedger is false while the repository has no leader. The key's CA then learns of the revocation only later.
+	IsInLedger bool `json:"in_ledger"`
+}
+
+// Batch is records with a replica's signature, which lets any holder return them to a repository that has lost them.
+type Batch struct {
+	// Records is the input of ParseRecords.
+	Records   []byte   `json:"records,omitempty"`
+	Signature []byte   `json:"signature,omitempty"`
+	Chain     [][]byte `json:"chain,omitempty"`
+}
+
+// AppendSignedBytes appends the message that Signature covers.
+func (b *Batch) AppendSignedBytes(output []byte) []byte {
+	return append(append(output, "pathseal revocations v1"...), b.Records...)
+}
+
+// Page is a part of one replica's log.
+type Page struct {
+	Batch
+	// Replica names the log, and Start and Next delimit the part.
+	Replica string `json:"replica"`
+	Start   Cursor `json:"start"`
+	Next    Cursor `json:"next"`
+	HasMore bool   `json:"has_more,omitempty"`
+	// HasLeader is false for a replica that may be cut off from the others.
+	HasLeader bool `json:"has_leader,omitempty"`
+}
