@@ -1,8 +1,8 @@
 GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 FUZZ_TIME ?= 10s
-# The commit of release v0.2.0.
-PREVIOUS_RELEASE := 837ecc6
+# The commit of release v0.3.0.
+PREVIOUS_RELEASE := 8ca1e4a
 PREVIOUS_BINARY := .tools/$(PREVIOUS_RELEASE)/pathseal
 
 export CGO_ENABLED := 0

@@ -74,7 +74,7 @@ func (r *replica) checkPeerFormats(ctx context.Context, version byte, optional c
 				return httpapi.Errorf(http.StatusServiceUnavailable,
 					"replica %s does not answer; start it with this release, or replace it", peer.Name)
 			}
-			if status.MaxFormatVersion < leaseFormatVersion {
+			if status.MaxFormatVersion < ledgerFormatVersion {
 				return httpapi.Errorf(http.StatusServiceUnavailable, "replica %s: %s", peer.Name, model.UpgradeAdvice)
 			}
 			if status.MaxFormatVersion < version {

@@ -15,6 +15,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -94,7 +95,7 @@ func TestLedgerWaitsForEveryReplica(t *testing.T) {
 			httpapi.WriteJSON(writer, http.StatusOK, api.RepoStatus{Name: "replica4", MaxFormatVersion: leaseFormatVersion})
 		}), slog.New(slog.DiscardHandler))
 	}()
-	c.waitForAlarm(0, alarmLedgerNotStarted, "replica replica4 cannot read format version 3")
+	c.waitForAlarm(0, alarmLedgerNotStarted, "replica replica4: "+model.UpgradeAdvice)
 	operator := c.newOperatorClient(0, 0, 1, 2, 3)
 	_, err := operator.AppendEntries(t.Context(), ledger.Entry{Kind: ledger.KindFrozen, Member: firstASN})
 	require.ErrorIs(t, err, publication.ErrNoLedger)
@@ -150,9 +151,8 @@ func TestReplicasOfTwoReleasesServeTheSameBytes(t *testing.T) {
 		c.replicas[index].executable = ""
 		c.startReplicas(index)
 		c.waitForLeader(allReplicas...)
-		// The replica of the previous release must also be able to load a snapshot, and the ledger must wait while it is down.
+		// The replica of the previous release must also be able to load a snapshot.
 		c.wipeDisks(4)
-		c.waitForAlarm(index, alarmLedgerNotStarted, "replica")
 		c.startReplicas(4)
 		c.waitForLeader(allReplicas...)
 		for _, proposer := range allReplicas {

@@ -62,7 +62,6 @@ type replica struct {
 	// servedNanoseconds is how long the replica has had a leader in the current epoch.
 	servedNanoseconds atomic.Int64
 	resumption        resumption
-	previousCaches    previousCacheSet
 	// proposals maps a command's RequestID to the chan bool that receives whether it was applied.
 	proposals sync.Map
 

@@ -186,7 +186,7 @@ func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Reque
 	writer.Header().Set(rrdp.HeaderAttestation, string(attestation))
 	writer.Header().Set(rrdp.HeaderHistoryHash, current.History.Hash)
 	writer.Header().Set(rrdp.HeaderReplicaCount, strconv.Itoa(len(current.ReplicaNames)))
-	writer.Header().Set(api.HeaderTrustHash, s.replica.previousCaches.announceTrust(request, current.Trust))
+	writer.Header().Set(api.HeaderTrustHash, current.Trust.formatHash())
 	cursor := rrdp.ParseCursor(request.URL.Query())
 	s.detectRollback(request, cursor.Position, current.Position)
 	return s.downloads.serveDocument(writer, request, func() *rrdp.Document {

@@ -39,8 +39,9 @@ func (s *writeServer) readTrust(request *http.Request) (api.Trust, error) {
 		return api.Trust{}, err
 	}
 	trust := view.state.Trust
-	hash, tlsUpdate := s.replica.previousCaches.selectTLSUpdate(httpapi.GetCaller(request), trust)
-	return api.Trust{Hash: hash, TrustAnchor: view.state.TrustAnchor, Successions: trust.Successions, TLSUpdate: tlsUpdate}, nil
+	return api.Trust{
+		Hash: trust.formatHash(), TrustAnchor: view.state.TrustAnchor, Successions: trust.Successions, TLSUpdate: trust.TLSUpdate,
+	}, nil
 }
 
 // addTrust needs no lease: the input carries its own signatures and only accumulates. A trust

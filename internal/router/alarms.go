@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/router/policy"
@@ -103,11 +104,12 @@ func (a *routingAlarms) checkSessions(now time.Time) {
 	a.setAlarm("peer_down", severity, "BGP sessions are down", items)
 }
 
-// checkReleases reports the Pathseal peers that offer no feature, as every release since v0.2.0 offers some.
+// checkReleases reports the Pathseal peers that lack bgp.FeatureMissingKeys, which every release since v0.3.0 offers.
 func (a *routingAlarms) checkReleases() {
 	var items []string
 	for _, p := range a.router.peers.listPeers() {
-		if current := p.getLink(); current != nil && current.session.Remote.Markers && current.session.Remote.Features == 0 {
+		current := p.getLink()
+		if current != nil && current.session.Remote.Markers && !current.session.Remote.Features.Has(bgp.FeatureMissingKeys) {
 			items = append(items, fmt.Sprintf("%q (AS%d)", p.config.Name, p.config.ASN))
 		}
 	}

@@ -11,15 +11,16 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-func TestPeerAndCAOfTheFirstReleaseAreToldToUpgrade(t *testing.T) {
+func TestPeerAndCAOfAnUnsupportedReleaseAreToldToUpgrade(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	h.startRouter()
 	h.publishKeys(h.upstreamKey, h.key)
 	require.ErrorContains(t, h.postRequest(h.ca, api.PathSigningKey, api.KeyActivation{PrivateKey: h.key.der}), model.UpgradeAdvice)
 
 	h.deliverKey(h.key)
-	outdated := h.connectPeer(upstreamASN, true) // It offers markers, but no feature.
 	h.peerFeatures = bgp.FeatureExportClass
+	outdated := h.connectPeer(upstreamASN, true)
+	h.peerFeatures = bgp.FeatureExportClass | bgp.FeatureMissingKeys
 	h.connectPeer(signedASN, true)
 	h.peerFeatures = 0
 	h.connectPeer(legacyASN, false)

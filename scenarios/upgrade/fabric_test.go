@@ -51,11 +51,11 @@ type interruption struct {
 	isEmergency bool
 }
 
-func startPreviousRelease(t *testing.T) *fabric {
+func startPreviousRelease(t *testing.T, initFlags ...string) *fabric {
 	f := &fabric{t: t, previousBinary: testutil.GetPreviousBinary(t), workingDirectory: t.TempDir(),
 		interruptedCounts: map[interruption]int{}}
-	f.Inventory = labtest.InitLabWithBinary(t, f.previousBinary, "--topology", "../topology", "--cycle", cycle.String(), "--hold-time",
-		"30s")
+	f.Inventory = labtest.InitLabWithBinary(t, f.previousBinary,
+		append([]string{"--topology", "../topology", "--cycle", cycle.String(), "--hold-time", "30s"}, initFlags...)...)
 	f.supervisor = supervisor.NewClient(f.Inventory)
 	f.selectExecutable(f.previousBinary)
 	labtest.UpLab(t, f.Inventory)

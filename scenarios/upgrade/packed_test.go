@@ -18,22 +18,16 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-// waitForRoute waits until a router's route to prefix is valid in format, or unsigned if that is empty.
+// waitForRoute waits until a router's route to prefix is valid in format.
 func (f *fabric) waitForRoute(name, prefix string, format model.SignatureFormat) {
 	f.t.Helper()
-	expectedState := "valid"
-	if format == "" {
-		expectedState = "unsigned"
-	}
 	testutil.WaitForSuccess(f.t, 2*cycle, func() error {
 		detail, err := f.FetchRoutes(f.t.Context(), f.FindNode("router:"+name), netip.MustParsePrefix(prefix))
-		// The previous release does not name the format.
 		isExpected := func(route api.Route) bool {
-			isPacked := route.SignatureFormat == model.FormatPacked
-			return route.Best && route.State == expectedState && isPacked == (format == model.FormatPacked)
+			return route.Best && route.State == "valid" && route.SignatureFormat == format
 		}
 		if err == nil && !slices.ContainsFunc(detail.Routes, isExpected) {
-			err = fmt.Errorf("%s has %+v, expected a %s route in the format %q", name, detail.Routes, expectedState, format)
+			err = fmt.Errorf("%s has %+v, expected a valid route in the format %q", name, detail.Routes, format)
 		}
 		return err
 	})
@@ -41,7 +35,7 @@ func (f *fabric) waitForRoute(name, prefix string, format model.SignatureFormat)
 
 func TestPackedIslandOfTwoReleasesKeepsEveryRoute(t *testing.T) {
 	t.Parallel()
-	f := startPreviousRelease(t)
+	f := startPreviousRelease(t, "--signature-format", "bgpsec")
 	startedAt := time.Now()
 	stopChurn := f.startChurn()
 	upgradeNode := func(id string) {
@@ -61,8 +55,8 @@ func TestPackedIslandOfTwoReleasesKeepsEveryRoute(t *testing.T) {
 	}
 	const prefixOfR3, prefixOfR4, prefixOfR5 = "10.1.0.0/24", "10.2.0.0/24", "10.3.0.0/24"
 	f.waitForRoute("r4", prefixOfR3, model.FormatPacked)
-	f.waitForRoute("r5", prefixOfR3, "")
-	f.waitForRoute("r5", prefixOfR4, model.FormatBGPsec)
+	f.waitForRoute("r5", prefixOfR3, model.FormatPacked)
+	f.waitForRoute("r5", prefixOfR4, model.FormatPacked)
 	f.waitForRoute("r3", prefixOfR5, model.FormatBGPsec)
 	f.runStep(func() {
 		for _, name := range []string{"r3", "r4", "r5"} {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -35,8 +34,7 @@ func newKeyRevokeCommand() *cobra.Command {
 						"'pathseal key show' counts the routes that still depend on it.")
 				}
 			})
-			return cmp.Or(err, checkSuspicionRecorded(command.Context(), authority, key.SKI, request.SuspectedAt),
-				checkRevocationRecorded(command.Context(), authority, key.SKI))
+			return err
 		})
 	command.Flags().BoolVar(&isAsFederation, "as-federation", false,
 		"revoke any member's key at the trust anchor, without that member's CA")

@@ -205,7 +205,7 @@ func (f *rolloverFollower) recordEmergency(ctx context.Context) {
 }
 
 func (f *rolloverFollower) checkResult(ctx context.Context, rollover api.Rollover) error {
-	return cmp.Or(checkNotPreempted(rollover), checkSuspicionRecorded(ctx, f.authority, rollover.OldSKI, f.request.SuspectedAt))
+	return checkNotPreempted(rollover)
 }
 
 // followRollover polls until rollover ends. It continues across a restart or takeover of the CA.

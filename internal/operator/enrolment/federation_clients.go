@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -35,10 +34,7 @@ func (f *Federation) listFederationClients(ctx context.Context) ([]identity.Fede
 	var requests sync.WaitGroup
 	for index, address := range replicas {
 		requests.Go(func() {
-			err := client.Get(ctx, strings.TrimSuffix(address, "/")+api.PathFederationClients, &lists[index])
-			if httpapi.GetStatus(err) != http.StatusNotFound { // A replica of an earlier release has no list.
-				failures[index] = err
-			}
+			failures[index] = client.Get(ctx, strings.TrimSuffix(address, "/")+api.PathFederationClients, &lists[index])
 		})
 	}
 	requests.Wait()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -69,10 +68,10 @@ func (s *clientSession) waitForNextQuery(deadline time.Time, checkInterval time.
 }
 
 func (s *clientSession) queryCache() (*Update, error) {
-	result := Update{Data: Data{ROAs: &roa.Table{}}, Extended: s.extended, HasRetiredKeys: s.hasLatestExtensions()}
+	result := Update{Data: Data{ROAs: &roa.Table{}}, Extended: s.extended, HasRetiredKeys: s.extended}
 	output := encoder{version: s.version}
 	base := s.client.base
-	isIncremental := base != nil && base.Version == s.version && base.Extended == s.extended && base.HasRetiredKeys == result.HasRetiredKeys
+	isIncremental := base != nil && base.Version == s.version && base.Extended == s.extended
 	if isIncremental {
 		result = *base
 		output.addPDU(typeSerialQuery, base.sessionID, base.serial)
@@ -167,7 +166,7 @@ func (s *clientSession) dispatchPDU() (pdu, error) {
 	case typeProbes:
 		s.probes, err = parseProbes(message, s.probes)
 		if err == nil {
-			s.client.options.Handler.HandleProbes(s.listProbes())
+			s.client.options.Handler.HandleProbes(s.probes)
 		}
 		return nil, err
 	}
@@ -181,18 +180,6 @@ func (s *clientSession) dispatchPDU() (pdu, error) {
 	return message, nil
 }
 
-// listProbes returns s.probes, with KeepsSignatures derived from the wave if the cache's protocol lacks that flag.
-func (s *clientSession) listProbes() []api.Probe {
-	if s.hasLatestExtensions() {
-		return s.probes
-	}
-	probes := slices.Clone(s.probes)
-	for index := range probes {
-		probes[index].KeepsSignatures = !probes[index].HasFallbackWave()
-	}
-	return sortedset.New(probes, CompareProbes)
-}
-
 // sendReports sends the latest report at the start of the session and after each change. The
 // minimum interval grows with the answer count, which bounds the CPU time when many keys roll at once.
 func (s *clientSession) sendReports(ctx context.Context) error {
@@ -203,7 +190,7 @@ func (s *clientSession) sendReports(ctx context.Context) error {
 			report := *latest
 			output := encoder{version: latestVersion}
 			report.Answers = sortedset.New(report.Answers[:min(len(report.Answers), MaxListLength)], compareAnswers)
-			if s.hasLatestExtensions() && (sent == nil || sent.Details != report.Details) {
+			if sent == nil || sent.Details != report.Details {
 				if err := output.addReportDetails(report.Details); err != nil {
 					return err
 				}

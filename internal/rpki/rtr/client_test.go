@@ -1,7 +1,6 @@
 package rtr
 
 import (
-	"crypto/tls"
 	"fmt"
 	"net/netip"
 	"reflect"
@@ -114,7 +113,6 @@ func TestRetiredKeysReachOnlyClientsThatNegotiateThem(t *testing.T) {
 	server.Publish(data)
 	for protocol, expected := range map[string][]pduType{
 		ExtensionProtocol: {typeCacheResponse, typeAttestation, typeViewStatus, typeRetiredKey, typeEndOfData},
-		previousProtocol:  {typeCacheResponse, typeAttestation, typeViewStatus, typeEndOfData},
 		"":                {typeCacheResponse, typeEndOfData},
 	} {
 		tlsConfig := federation.IssueCredentials(1, identity.RoleRouter, "r1").NewClientConfig(identity.AcceptAny)
@@ -125,33 +123,18 @@ func TestRetiredKeysReachOnlyClientsThatNegotiateThem(t *testing.T) {
 	}
 }
 
-func TestLargeTrustUpdateReachesOnlyClientsThatAcceptIt(t *testing.T) {
-	federation := identitytest.NewFederation(t)
-	server, address := startServer(t, ServerOptions{Credentials: federation.IssueCredentials(0, identity.RoleCache, "backup")})
-	data := createData()
-	data.TrustUpdate = make([]byte, 1<<20+1)
-	server.Publish(data)
-	tlsConfig := federation.IssueCredentials(1, identity.RoleRouter, "r1").NewClientConfig(identity.AcceptAny)
-	tlsConfig.NextProtos = []string{previousProtocol}
-	router := dialServer(t, address, 1, tlsConfig)
-	router.addPDU(typeResetQuery, 0)
-	router.expectPDUs(typeCacheResponse, typeAttestation, typeViewStatus, typeEndOfData)
-}
-
-func TestCountProbesReachOnlyRoutersThatKnowThem(t *testing.T) {
+func TestProbesFollowTheFirstResponse(t *testing.T) {
 	federation := identitytest.NewFederation(t)
 	server, address := startServer(t, ServerOptions{Credentials: federation.IssueCredentials(1, identity.RoleCache, "cache")})
 	server.Publish(createData())
 	probes := []api.Probe{{Wave: 1}, {Wave: 2, CountOnly: true}}
 	server.SetProbes(probes)
-	for protocol, expected := range map[string][]api.Probe{ExtensionProtocol: probes, previousProtocol: probes[:1]} {
-		tlsConfig := federation.IssueCredentials(1, identity.RoleRouter, "r1").NewClientConfig(identity.AcceptAny)
-		tlsConfig.NextProtos = []string{protocol}
-		router := dialServer(t, address, 1, tlsConfig)
-		router.addPDU(typeResetQuery, 0)
-		messages := router.expectPDUs(typeCacheResponse, typeAttestation, typeViewStatus, typeEndOfData, typeProbes)
-		require.Equal(t, expected, testutil.Must(parseProbes(messages[4], nil)), protocol)
-	}
+	tlsConfig := federation.IssueCredentials(1, identity.RoleRouter, "r1").NewClientConfig(identity.AcceptAny)
+	tlsConfig.NextProtos = []string{ExtensionProtocol}
+	router := dialServer(t, address, 1, tlsConfig)
+	router.addPDU(typeResetQuery, 0)
+	messages := router.expectPDUs(typeCacheResponse, typeAttestation, typeViewStatus, typeEndOfData, typeProbes)
+	require.Equal(t, probes, testutil.Must(parseProbes(messages[4], nil)))
 }
 
 func TestStandardClientIsListedWhileItFollowsTheKeys(t *testing.T) {
@@ -344,24 +327,4 @@ func BenchmarkProbeWave(b *testing.B) {
 		runWave()
 	}
 	b.ReportMetric((getCPUMilliseconds()-initialMilliseconds)/float64(b.N), "cpu-ms/op")
-}
-
-func TestProbesOfAPreviousReleaseCacheKeepSignatures(t *testing.T) {
-	federation := identitytest.NewFederation(t)
-	for _, protocol := range []string{ExtensionProtocol, previousProtocol} {
-		tlsConfig := federation.IssueCredentials(1, identity.RoleCache, "cache").NewServerConfig(true)
-		tlsConfig.NextProtos = []string{protocol}
-		listener := tls.NewListener(openListener(t), tlsConfig)
-		_, events := startClient(t, listener.Addr().String(), federation.IssueCredentials(1, identity.RoleRouter, "r1"))
-		cache := acceptClient(t, listener, 1)
-		cache.expectPDUs(typeResetQuery)
-		var previous []api.Probe
-		for _, probe := range []api.Probe{{Wave: 1}, {Wave: 2, PreviousWave: 1}, {Wave: api.MarkFallbackWave(3)}} {
-			cache.addProbes(previous, []api.Probe{probe})
-			cache.expectPDUs()
-			previous = []api.Probe{probe}
-			probe.KeepsSignatures = protocol == previousProtocol && probe.Wave <= 2
-			require.Equal(t, []api.Probe{probe}, testutil.ReceiveValue(t, testTimeout, events.probes), protocol)
-		}
-	}
 }

@@ -17,9 +17,6 @@ import (
 // ExtensionProtocol is the ALPN name of RTR version 1 with the Pathseal extensions.
 const ExtensionProtocol = "pathseal-rtr/3"
 
-// previousProtocol is the version of the extensions that release 0.2.0 implements.
-const previousProtocol = "pathseal-rtr/2"
-
 // Size limits of the decoders.
 const (
 	MaxKeyCount   = 1 << 19 // router keys, or retired keys, in a data set

@@ -179,12 +179,8 @@ func (s *serverSession) sendResponse(current *snapshot, changes responseChanges)
 		output.addViewStatus(clock.Now()-current.ReadAt, current.DegradedASNs)
 	}
 	hasTrustUpdate := s.sentSnapshot != nil && bytes.Equal(s.sentSnapshot.TrustUpdate, current.TrustUpdate)
-	trustUpdate := current.TrustUpdate
-	if !s.hasLatestExtensions() {
-		trustUpdate = identity.FitUpdateToPreviousRelease(trustUpdate)
-	}
-	if s.extended && len(trustUpdate) > 0 && !hasTrustUpdate {
-		output.addTrustUpdate(trustUpdate)
+	if s.extended && len(current.TrustUpdate) > 0 && !hasTrustUpdate {
+		output.addTrustUpdate(current.TrustUpdate)
 	}
 	if err := s.sendRetiredKeys(output, changes.retiredKeys); err != nil {
 		return err
@@ -225,7 +221,7 @@ func (s *serverSession) sendKeys(output *encoder, keys iter.Seq[keyChange]) erro
 }
 
 func (s *serverSession) sendRetiredKeys(output *encoder, changes iter.Seq[retiredKeyChange]) error {
-	if !s.hasLatestExtensions() {
+	if !s.extended {
 		return nil
 	}
 	for change := range changes {
@@ -274,22 +270,11 @@ func (s *serverSession) sendNotifications() error {
 			output.addPDU(typeSerialNotify, s.getSessionID(), current.serial)
 		}
 	}
-	if probes := s.listProbes(); !slices.Equal(probes, s.sentProbes) {
+	if probes := *s.server.probes.Load(); s.extended && !slices.Equal(probes, s.sentProbes) {
 		output.addProbes(s.sentProbes, probes)
 		s.sentProbes = probes
 	}
 	return s.flushOutput(&output)
-}
-
-// listProbes returns the probes that the router understands. An older one would take a count for a drain.
-func (s *serverSession) listProbes() []api.Probe {
-	switch probes := *s.server.probes.Load(); {
-	case s.hasLatestExtensions():
-		return probes
-	case s.extended:
-		return slices.DeleteFunc(slices.Clone(probes), func(probe api.Probe) bool { return probe.CountOnly })
-	}
-	return nil
 }
 
 // isFollowingKeys reports whether the router has received the keys, and has ignored no Serial Notify for a cycle.

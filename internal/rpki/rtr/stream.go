@@ -46,14 +46,9 @@ func openStream(ctx context.Context, connection net.Conn, credentials *identity.
 		}
 		result.credentials = credentials
 		result.tlsState = secured.ConnectionState()
-		result.extended = result.hasLatestExtensions() || result.tlsState.NegotiatedProtocol == previousProtocol
+		result.extended = result.tlsState.NegotiatedProtocol == ExtensionProtocol
 	}
 	return result, nil
-}
-
-// hasLatestExtensions reports whether the peer accepts the PDUs that previousProtocol lacks.
-func (s *stream) hasLatestExtensions() bool {
-	return s.tlsState.NegotiatedProtocol == ExtensionProtocol
 }
 
 // Read implements io.Reader for the buffered input.

@@ -13,12 +13,12 @@ import (
 	"pathseal.example/pathseal/internal/node/identity/identitytest"
 )
 
-func TestBothEndsOfASessionWithTheFirstReleaseNameTheUpgrade(t *testing.T) {
+func TestBothEndsOfASessionWithAnUnsupportedReleaseNameTheUpgrade(t *testing.T) {
 	credentials := identitytest.NewFederation(t).IssueCredentials(1, identity.RoleCache, "cache")
 	clientConfig := credentials.NewClientConfig(identity.AcceptAny)
 	serverConfig := credentials.NewServerConfig(true)
-	clientConfig.NextProtos = []string{"pathseal-rtr/1"}
-	serverConfig.NextProtos = []string{ExtensionProtocol, previousProtocol}
+	clientConfig.NextProtos = []string{"pathseal-rtr/2"}
+	serverConfig.NextProtos = []string{ExtensionProtocol}
 	client, server := net.Pipe()
 	failures := make(chan error, 2)
 	for _, connection := range []net.Conn{tls.Client(client, clientConfig), tls.Server(server, serverConfig)} {

@@ -8,10 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"pathseal.example/pathseal/internal/base/testutil"
-	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -34,26 +31,4 @@ func startMockCA(t *testing.T, addHandlers func(*httpapi.Mux)) *fleet.Endpoint {
 	daemons := testutil.Must(fleet.OpenServers([]string{listener.Addr().String()}, credentials, time.Minute))
 	t.Cleanup(daemons.Close)
 	return daemons.Endpoints[0]
-}
-
-func TestEmergencyFailsIfItsCADropsTheTimeOfSuspicion(t *testing.T) {
-	follower := rolloverFollower{authority: startMockCA(t, func(*httpapi.Mux) {})}
-	result := api.Rollover{OldSKI: model.SKI{1}, Phase: api.PhaseDone}
-	require.NoError(t, follower.checkResult(t.Context(), result))
-	follower.request.SuspectedAt = time.Now()
-	require.ErrorContains(t, follower.checkResult(t.Context(), result), "key revoke "+result.OldSKI.String()+" --suspected-at")
-}
-
-func TestKeyRevocationFailsIfItsCAIgnoresARetiredKey(t *testing.T) {
-	retired, stolen := model.KeyID{SKI: model.SKI{1}}, model.KeyID{SKI: model.SKI{2}}
-	authority := startMockCA(t, func(mux *httpapi.Mux) {
-		httpapi.HandleQuery(mux, api.PathHistory, httpapi.AllowPublic, func(*http.Request) ([]api.KeyEvent, error) {
-			return []api.KeyEvent{
-				{Type: api.EventRevocationAcknowledged, KeyID: retired},
-				{Type: api.EventRevocationAcknowledged, KeyID: stolen, Emergency: true},
-			}, nil
-		})
-	})
-	require.NoError(t, checkRevocationRecorded(t.Context(), authority, stolen.SKI))
-	require.ErrorContains(t, checkRevocationRecorded(t.Context(), authority, retired.SKI), "key revoke "+retired.SKI.String())
 }
