@@ -154,7 +154,7 @@ func (c *Client) runSession(ctx context.Context, version uint8) error {
 		tlsConfig := credentials.NewClientConfig(func(server identity.Identity) bool {
 			return server.Role == identity.RoleCache && (server.IsFederation() || server.ASN == credentials.Identity().ASN)
 		})
-		tlsConfig.NextProtos = []string{ExtensionProtocol}
+		tlsConfig.NextProtos = []string{ExtensionProtocol, previousProtocol}
 		connection = tls.Client(socket, tlsConfig)
 	}
 	transport, err := openStream(ctx, connection, credentials, timeout)

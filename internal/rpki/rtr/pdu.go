@@ -15,7 +15,10 @@ import (
 )
 
 // ExtensionProtocol is the ALPN name of RTR version 1 with the Pathseal extensions.
-const ExtensionProtocol = "pathseal-rtr/3"
+const ExtensionProtocol = "pathseal-rtr/4"
+
+// previousProtocol is the version of the extensions that release 0.3.0 implements.
+const previousProtocol = "pathseal-rtr/3"
 
 // Size limits of the decoders.
 const (

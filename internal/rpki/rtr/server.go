@@ -138,7 +138,7 @@ func (s *Server) ServeTCP(ctx context.Context, listener net.Listener) error {
 // ServeTLS is ServeTCP with mutual TLS, and with the extensions for clients that negotiate them.
 func (s *Server) ServeTLS(ctx context.Context, listener net.Listener) error {
 	tlsConfig := s.options.Credentials.NewServerConfig(true)
-	tlsConfig.NextProtos = []string{ExtensionProtocol}
+	tlsConfig.NextProtos = []string{ExtensionProtocol, previousProtocol}
 	return s.acceptConnections(ctx, listener, tlsConfig)
 }
 

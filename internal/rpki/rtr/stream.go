@@ -46,9 +46,14 @@ func openStream(ctx context.Context, connection net.Conn, credentials *identity.
 		}
 		result.credentials = credentials
 		result.tlsState = secured.ConnectionState()
-		result.extended = result.tlsState.NegotiatedProtocol == ExtensionProtocol
+		result.extended = result.hasLatestExtensions() || result.tlsState.NegotiatedProtocol == previousProtocol
 	}
 	return result, nil
+}
+
+// hasLatestExtensions reports whether the peer accepts the PDUs that previousProtocol lacks.
+func (s *stream) hasLatestExtensions() bool {
+	return s.tlsState.NegotiatedProtocol == ExtensionProtocol
 }
 
 // Read implements io.Reader for the buffered input.
