@@ -1,0 +1,182 @@
+package authority
+
+import (
+	"fmt"
+	"slices"
+)
+
+const (
+	// maxHashCount is the number of revisions within which a Chain recognizes a fork, and of replays that it remembers.
+	maxHashCount = 4096
+	// maxForkedBytes limits Chain.Forked.
+	maxForkedBytes = 2 * MaxCommitBytes
+)
+
+// Link is an encoded commit, with the fields that place it in a log.
+type Link struct {
+	Revision                 uint64
+	Hash, Previous, ReplayOf Hash
+	HasCheckpoint            bool
+	Content                  []byte
+}
+
+// CanFollow reports whether a copy of a log whose head has revision and hash may continue with l.
+func (l *Link) CanFollow(revision uint64, hash Hash) bool {
+	return l.Revision == revision+1 && l.Previous == hash || l.Revision > revision+1 && l.HasCheckpoint
+}
+
+// ForkedLink is a commit that a recovery has lost, of a log that has continued differently since revision Base.
+type ForkedLink struct {
+	Link
+	Base uint64
+}
+
+// Chain is the retained part of a log. It is immutable, and its zero value is the empty log.
+type Chain struct {
+	// Links starts at a checkpoint: the one before the latest, so that a reader or a replay that is slightly behind misses no commit.
+	Links []Link
+	// Hashes has those of the latest consecutive revisions, and ends with the head's.
+	Hashes []Hash
+	// Forked waits, in order, for a commit whose ReplayOf names it. Replayed has the latest of those names.
+	Forked   []ForkedLink
+	Replayed []Hash
+}
+
+// GetRevision returns the revision of the head, or 0.
+func (c Chain) GetRevision() uint64 {
+	if len(c.Links) == 0 {
+		return 0
+	}
+	return c.Links[len(c.Links)-1].Revision
+}
+
+// GetHash returns the hash of the head, or the zero Hash.
+func (c Chain) GetHash() Hash {
+	if len(c.Hashes) == 0 {
+		return Hash{}
+	}
+	return c.Hashes[len(c.Hashes)-1]
+}
+
+// Append returns the chain with links, each of which CanFollow the head before it.
+func (c Chain) Append(links ...Link) Chain {
+	c.Links, c.Hashes, c.Replayed = slices.Clip(c.Links), slices.Clip(c.Hashes), slices.Clip(c.Replayed)
+	for _, link := range links {
+		if link.Revision != c.GetRevision()+1 {
+			c.Links, c.Hashes = nil, nil
+		} else if link.HasCheckpoint {
+			c.Links = slices.Clone(c.Links[c.findLatestCheckpoint():])
+		}
+		c.Links = append(c.Links, link)
+		c.Hashes = appendBounded(c.Hashes, link.Hash)
+		if !link.ReplayOf.IsZero() {
+			c.Replayed = appendBounded(c.Replayed, link.ReplayOf)
+			c.Forked = slices.DeleteFunc(slices.Clone(c.Forked), func(forked ForkedLink) bool { return forked.Hash == link.ReplayOf })
+		}
+	}
+	return c
+}
+
+func appendBounded(hashes []Hash, hash Hash) []Hash {
+	return append(hashes[max(0, len(hashes)+1-maxHashCount):], hash)
+}
+
+// findLatestCheckpoint returns an index of Links, or 0.
+func (c Chain) findLatestCheckpoint() int {
+	for index, link := range slices.Backward(c.Links) {
+		if link.HasCheckpoint {
+			return index
+		}
+	}
+	return 0
+}
+
+// ListLinksAfter returns what a copy at revision needs to reach the head. That starts at a checkpoint if the next commit is not retained.
+func (c Chain) ListLinksAfter(revision uint64) []Link {
+	switch {
+	case revision >= c.GetRevision():
+		return nil
+	case revision+1 < c.Links[0].Revision:
+		return c.Links
+	}
+	return c.Links[revision+1-c.Links[0].Revision:]
+}
+
+// Head describes a log well enough to compare a copy with it.
+type Head struct {
+	Revision uint64 `json:"revision"`
+	// Hashes is Chain.Hashes.
+	Hashes []Hash `json:"hashes,omitempty"`
+}
+
+// GetHead returns the description of c.
+func (c Chain) GetHead() Head { return Head{c.GetRevision(), c.Hashes} }
+
+// LacksCommit reports whether the log is known not to have the commit with revision and hash.
+func (h Head) LacksCommit(revision uint64, hash Hash) bool {
+	if revision > h.Revision {
+		return true
+	}
+	age := h.Revision - revision
+	return age < uint64(len(h.Hashes)) && h.Hashes[uint64(len(h.Hashes))-1-age] != hash
+}
+
+// SelectMissing returns the links of sequence, from another copy, that the log lacks.
+func (h Head) SelectMissing(sequence []Link) []Link {
+	if index := slices.IndexFunc(sequence, func(link Link) bool { return h.LacksCommit(link.Revision, link.Hash) }); index >= 0 {
+		return sequence[index:]
+	}
+	return nil
+}
+
+// Merge is what a chain takes from another copy of its log. At most one field is set.
+type Merge struct {
+	Appended []Link
+	Forked   []ForkedLink
+}
+
+// IsEmpty reports whether the chain already has or has replayed everything.
+func (m Merge) IsEmpty() bool { return len(m.Appended)+len(m.Forked) == 0 }
+
+// PlanMerge compares c with sequence, a result of DecodeSequence. A checkpoint that skips revisions may descend from the head or not.
+// It is appended only if isHeadRecovered says that the authority has committed nothing since a recovery.
+func (c Chain) PlanMerge(sequence []Link, isHeadRecovered bool) (merge Merge, err error) {
+	missing := c.GetHead().SelectMissing(sequence)
+	if len(missing) == 0 {
+		return Merge{}, nil
+	}
+	first := missing[0]
+	isNext := first.Revision == c.GetRevision()+1
+	if first.CanFollow(c.GetRevision(), c.GetHash()) && (isNext || isHeadRecovered || c.GetRevision() == 0) {
+		return Merge{Appended: missing}, nil
+	}
+	base := first.Revision - 1
+	if base > 0 && c.GetHead().LacksCommit(base, first.Previous) {
+		base = 0 // The fork precedes the sequence, so any commit of c may be later.
+	}
+	byteCount := 0
+	isKnown := map[Hash]bool{}
+	for _, forked := range c.Forked {
+		byteCount += len(forked.Content)
+		isKnown[forked.Hash] = true
+	}
+	for _, hash := range c.Replayed {
+		isKnown[hash] = true
+	}
+	for _, link := range missing {
+		if !isKnown[link.Hash] {
+			byteCount += len(link.Content)
+			merge.Forked = append(merge.Forked, ForkedLink{link, base})
+		}
+	}
+	if byteCount > maxForkedBytes {
+		return Merge{}, fmt.Errorf("%d bytes of lost commits would wait for their replay; the limit is %d", byteCount, maxForkedBytes)
+	}
+	return merge, nil
+}
+
+// ApplyMerge returns the chain after a result of its PlanMerge.
+func (c Chain) ApplyMerge(merge Merge) Chain {
+	c.Forked = slices.Concat(c.Forked, merge.Forked)
+	return c.Append(merge.Appended...)
+}

@@ -1,0 +1,235 @@
+// Package authority owns the log of one authority, which is a member's enrolment or the federation: its signed, hash-chained
+// commits, the merge of two copies, and the selection of lost events to replay. It contains no I/O and reads no clock.
+package authority
+
+import (
+	"crypto"
+	"crypto/rsa"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+// Limits of one commit.
+const (
+	MaxCommitBytes = 32 << 20
+	MaxEventCount  = 16384
+)
+
+// ID names a log. The zero ID is the federation's.
+type ID struct {
+	ASN uint32 `json:"asn"`
+	// Enrolment is the SKI of the enrolment's first CA key.
+	Enrolment model.SKI `json:"enrolment,omitzero"`
+}
+
+// String names the authority for operators.
+func (id ID) String() string {
+	if id == (ID{}) {
+		return "the federation"
+	}
+	return fmt.Sprintf("AS%d (enrolment %.8s)", id.ASN, id.Enrolment)
+}
+
+// Hash identifies a commit and, through Commit.Previous, all of its ancestors.
+type Hash [sha256.Size]byte
+
+// IsZero reports whether the hash is unset.
+func (h Hash) IsZero() bool { return h == Hash{} }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error {
+	decoded, err := hex.AppendDecode(nil, text)
+	if err != nil || len(decoded) != len(h) {
+		return fmt.Errorf("hash %.80q is not %d hexadecimal digits", text, 2*len(h))
+	}
+	*h = Hash(decoded)
+	return nil
+}
+
+// Event is one decision. If the ledger knows its Kind, the repository also appends Entry to the ledger.
+type Event struct {
+	ledger.Entry
+	// Data is opaque to the repository. A commit stores its bytes unchanged.
+	Data json.RawMessage `json:"data,omitempty"`
+}
+
+// Commit is one revision of a log.
+type Commit struct {
+	Log      ID
+	Revision uint64
+	Previous Hash
+	// Time is the author's clock.
+	Time   time.Time
+	Events []Event
+	// Checkpoint, unless it is empty, is the encoded state before Events. Revision 1, the seed, always has one.
+	Checkpoint []byte
+	// Operator is the TLS identity for which the repository wrote this commit, which is then unsigned.
+	Operator string
+	// ReplayOf is set if Events repeat those of a commit that was made on top of revision ReplayBase and is not in the log.
+	ReplayOf   Hash
+	ReplayBase uint64
+
+	// Hash and Signer are set by DecodeCommit. Signer is zero for an operator's commit.
+	Hash   Hash
+	Signer model.SKI
+}
+
+// Fold derives an authority's state from its log.
+type Fold[State any] interface {
+	// ApplyCommit returns the state after the events of commit. It must not modify state, and must ignore unknown kinds
+	// and events that are already in effect.
+	ApplyCommit(state State, commit *Commit) State
+	// EncodeState returns a checkpoint, which must not be empty.
+	EncodeState(state State) ([]byte, error)
+	DecodeState(checkpoint []byte) (State, error)
+	// GetSubject names what event changes. A replay skips an event whose subject has changed since, unless the subject is "".
+	GetSubject(event Event) string
+}
+
+// operatorKinds only restrict a member, so a replica that forges one cannot make a CA certify anything.
+var operatorKinds = []ledger.Kind{ledger.KindEmergencyRequested, ledger.KindQuarantined, ledger.KindDecommissioned, ledger.KindFrozen}
+
+// IsOperatorKind reports whether an unsigned commit may have an event of kind.
+func IsOperatorKind(kind ledger.Kind) bool { return slices.Contains(operatorKinds, kind) }
+
+// Encode returns the link of c, signed by key. key must be nil for an operator's commit.
+func (c *Commit) Encode(key crypto.Signer) (link Link, err error) {
+	var publicKey, signature []byte
+	if key != nil {
+		if publicKey, err = x509.MarshalPKIXPublicKey(key.Public()); err != nil {
+			return Link{}, err
+		}
+	}
+	body, err := encodeBody(c, publicKey)
+	if err = errors.Join(err, c.validateFields(key != nil)); err != nil {
+		return Link{}, err
+	}
+	hash := hashBody(body)
+	if key != nil {
+		if signature, err = key.Sign(nil, hash[:], crypto.SHA256); err != nil {
+			return Link{}, err
+		}
+	}
+	content := append(body, signature...)
+	return c.newLink(hash, content), checkSize(content)
+}
+
+// DecodeCommit parses content and verifies its signature. The caller decides whether it trusts Commit.Signer.
+// The results refer to content.
+func DecodeCommit(content []byte) (*Commit, Link, error) {
+	if err := checkSize(content); err != nil {
+		return nil, Link{}, err
+	}
+	commit, publicKey, signature, err := decodeBody(content)
+	if err != nil {
+		return nil, Link{}, err
+	}
+	commit.Hash = hashBody(content[:len(content)-len(signature)])
+	if err = commit.validateFields(len(publicKey)+len(signature) > 0); err == nil && commit.Operator == "" {
+		commit.Signer, err = verifySignature(publicKey, commit.Hash, signature)
+	}
+	if err != nil {
+		return nil, Link{}, fmt.Errorf("revision %d of %s: %w", commit.Revision, commit.Log, err)
+	}
+	return commit, commit.newLink(commit.Hash, content), nil
+}
+
+// DecodeSequence decodes commits of log id. Each must follow the one before, unless it has a checkpoint and a later revision.
+func DecodeSequence(id ID, contents [][]byte) (commits []*Commit, links []Link, err error) {
+	for index, content := range contents {
+		commit, link, err := DecodeCommit(content)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case commit.Log != id:
+			return nil, nil, fmt.Errorf("commit belongs to %s, expected %s", commit.Log, id)
+		case index > 0 && !link.CanFollow(links[index-1].Revision, links[index-1].Hash):
+			return nil, nil, fmt.Errorf("revision %d of %s does not follow revision %d", link.Revision, id, links[index-1].Revision)
+		}
+		commits, links = append(commits, commit), append(links, link)
+	}
+	return commits, links, nil
+}
+
+// CheckSigners returns the first error of checkSigner for a signature that no later commit of the sequence covers by its hash.
+// Earlier commits may therefore have been signed by keys that are replaced since.
+func CheckSigners(sequence []*Commit, checkSigner func(model.SKI) error) error {
+	isCovered := false
+	for index, commit := range slices.Backward(sequence) {
+		isCovered = isCovered && sequence[index+1].Previous == commit.Hash
+		if !isCovered && commit.Operator == "" {
+			if err := checkSigner(commit.Signer); err != nil {
+				return err
+			}
+			isCovered = true
+		}
+	}
+	return nil
+}
+
+func (c *Commit) newLink(hash Hash, content []byte) Link {
+	return Link{
+		Revision: c.Revision, Hash: hash, Previous: c.Previous, ReplayOf: c.ReplayOf, HasCheckpoint: len(c.Checkpoint) > 0, Content: content,
+	}
+}
+
+func (c *Commit) validateFields(isSigned bool) error {
+	needsSignature := func(event Event) bool {
+		return !IsOperatorKind(event.Kind) || len(event.Data) > 0 || event.Member != c.Log.ASN
+	}
+	switch {
+	case c.Revision == 0 || c.Revision > maxRevision || (c.Revision == 1) != c.Previous.IsZero():
+		return fmt.Errorf("revision must be 1 to %d, and name a previous commit unless it is 1", uint64(maxRevision))
+	case c.Revision == 1 && len(c.Checkpoint) == 0:
+		return errors.New("the first commit must have a checkpoint")
+	case (c.Log.ASN == 0) != c.Log.Enrolment.IsZero():
+		return errors.New("a member's log must name an enrolment, and the federation's must not")
+	case isSigned != (c.Operator == ""):
+		return errors.New("a commit must have either a signature or an operator")
+	case !isSigned && (c.Log.ASN == 0 || len(c.Checkpoint) > 0 || !c.ReplayOf.IsZero() || slices.ContainsFunc(c.Events, needsSignature)):
+		return fmt.Errorf("an unsigned commit may hold only a member's events of the kinds %q", operatorKinds)
+	}
+	return nil
+}
+
+func checkSize(content []byte) error {
+	if len(content) > MaxCommitBytes {
+		return fmt.Errorf("commit has %d bytes; the limit is %d", len(content), MaxCommitBytes)
+	}
+	return nil
+}
+
+func hashBody(body []byte) Hash {
+	digest := sha256.New()
+	digest.Write([]byte("pathseal authority commit"))
+	digest.Write(body)
+	return Hash(digest.Sum(nil))
+}
+
+// maxKeyBits bounds the time of one verification.
+const maxKeyBits = 4096
+
+func verifySignature(publicKey []byte, hash Hash, signature []byte) (model.SKI, error) {
+	parsed, err := x509.ParsePKIXPublicKey(publicKey)
+	key, isRSA := parsed.(*rsa.PublicKey)
+	if err != nil || !isRSA || key.N.BitLen() > maxKeyBits {
+		return model.SKI{}, fmt.Errorf("the signer is not an RSA key of at most %d bits", maxKeyBits)
+	}
+	if err := rsa.VerifyPKCS1v15(key, crypto.SHA256, hash[:], signature); err != nil {
+		return model.SKI{}, fmt.Errorf("signature: %w", err)
+	}
+	return rpki.ComputeSKI(key)
+}
