@@ -22,12 +22,20 @@ const (
 	// leaseFormatVersion adds leases, member records and uploads.
 	leaseFormatVersion  byte = 2
 	ledgerFormatVersion byte = 3
-	maxFormatVersion         = ledgerFormatVersion
+	// authorityFormatVersion adds the authorities' logs and revocation records.
+	authorityFormatVersion byte = 4
+	maxFormatVersion            = authorityFormatVersion
 )
+
+// hasAuthorityLogs reports whether every replica reads authorityFormatVersion, so that a command may use it.
+func (s *state) hasAuthorityLogs() bool { return s.FormatVersion >= authorityFormatVersion }
 
 func (s *state) getFormatVersion() byte { return max(initialFormatVersion, s.FormatVersion) }
 
 func (c *command) getFormatVersion() byte {
+	if c.StartsAuthorityLogs {
+		return authorityFormatVersion
+	}
 	if c.Ledger != nil {
 		return ledgerFormatVersion
 	}

@@ -32,7 +32,7 @@ func (c *cluster) loadRelease(release string, absentNames ...string) api.RepoSta
 }
 
 func hasStartedLedger(status api.RepoStatus) bool {
-	return status.Leader != "" && status.FormatVersion == ledgerFormatVersion
+	return status.Leader != "" && status.FormatVersion == maxFormatVersion
 }
 
 func TestDataOfEachReleaseOpensWholeAndStartsTheLedger(t *testing.T) {
@@ -84,7 +84,7 @@ func TestLedgerWaitsForEveryReplica(t *testing.T) {
 	c := newCluster(t, testCycle)
 	c.loadRelease("v0.2.0", "replica4")
 	c.startReplicas(0, 1, 2, 3)
-	c.waitForAlarm(0, alarmLedgerNotStarted, "replica replica4 does not answer")
+	c.waitForAlarm(0, alarmUpgradeIncomplete, "replica replica4 does not answer")
 
 	serverConfig := testutil.Must(identity.Load(c.replicas[4].settings.TLS)).NewServerConfig(true)
 	outdated := testutil.Must(tls.Listen("tcp", c.getAddress(4), serverConfig))
@@ -95,7 +95,7 @@ func TestLedgerWaitsForEveryReplica(t *testing.T) {
 			httpapi.WriteJSON(writer, http.StatusOK, api.RepoStatus{Name: "replica4", MaxFormatVersion: leaseFormatVersion})
 		}), slog.New(slog.DiscardHandler))
 	}()
-	c.waitForAlarm(0, alarmLedgerNotStarted, "replica replica4: "+model.UpgradeAdvice)
+	c.waitForAlarm(0, alarmUpgradeIncomplete, "replica replica4: "+model.UpgradeAdvice)
 	operator := c.newOperatorClient(0, 0, 1, 2, 3)
 	_, err := operator.AppendEntries(t.Context(), ledger.Entry{Kind: ledger.KindFrozen, Member: firstASN})
 	require.ErrorIs(t, err, publication.ErrNoLedger)
@@ -107,7 +107,7 @@ func TestLedgerWaitsForEveryReplica(t *testing.T) {
 	require.NoError(t, <-stopped)
 	c.startReplicas(4)
 	c.waitForStatus(4, hasStartedLedger)
-	c.waitForNoAlarm(0, alarmLedgerNotStarted)
+	c.waitForNoAlarm(0, alarmUpgradeIncomplete)
 }
 
 func TestLedgerThatARecoveryLostStartsWithoutAbsentReplicas(t *testing.T) {
@@ -115,7 +115,7 @@ func TestLedgerThatARecoveryLostStartsWithoutAbsentReplicas(t *testing.T) {
 	c := newCluster(t, testCycle)
 	stored := c.loadRelease("v0.2.0", "replica4")
 	c.startReplicas(0, 1, 2, 3)
-	c.waitForAlarm(0, alarmLedgerNotStarted, "replica replica4 does not answer")
+	c.waitForAlarm(0, alarmUpgradeIncomplete, "replica replica4 does not answer")
 	operator := c.newOperatorClient(0, 0, 1, 2, 3)
 	earlierCopy := publication.LedgerCopy{Epoch: stored.Epoch, Position: 1, State: &ledger.State{}}
 	require.Eventually(t, func() bool {
@@ -151,8 +151,9 @@ func TestReplicasOfTwoReleasesServeTheSameBytes(t *testing.T) {
 		c.replicas[index].executable = ""
 		c.startReplicas(index)
 		c.waitForLeader(allReplicas...)
-		// The replica of the previous release must also be able to load a snapshot.
+		// The replica of the previous release must also be able to load a snapshot, and the new format must wait while it is down.
 		c.wipeDisks(4)
+		c.waitForAlarm(index, alarmUpgradeIncomplete, "replica")
 		c.startReplicas(4)
 		c.waitForLeader(allReplicas...)
 		for _, proposer := range allReplicas {

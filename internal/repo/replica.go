@@ -57,8 +57,8 @@ type replica struct {
 	usages          usageCache
 	rates           writeRates
 	isDiskFailing   atomic.Bool
-	// isLedgerLost means that a client has a copy of a ledger, although the repository has none.
-	isLedgerLost atomic.Bool
+	// isUpgradeLost means that a client has data of a later format version than the repository has.
+	isUpgradeLost atomic.Bool
 	// servedNanoseconds is how long the replica has had a leader in the current epoch.
 	servedNanoseconds atomic.Int64
 	resumption        resumption

@@ -45,7 +45,7 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 		}
 		return r.transport.setReplicas(reloaded.Replicas)
 	})
-	err := process.Run(ctx, r.runLoop, r.transport.runSenders, r.monitorAlarms, r.followTrust, r.startLedger,
+	err := process.Run(ctx, r.runLoop, r.transport.runSenders, r.monitorAlarms, r.followTrust, r.upgradeFormat,
 		r.monitorQuorum, r.runRestoration)
 	return errors.Join(err, r.storage.Close())
 }

@@ -172,7 +172,7 @@ func (r *replica) readLedgerPage(request *http.Request, read api.LedgerRead) (pa
 	}
 	current, err := r.readLedger(request.Context())
 	if errors.Is(err, errNoLedger) && read.Epoch != 0 {
-		r.isLedgerLost.Store(true)
+		r.isUpgradeLost.Store(true)
 	}
 	if err != nil {
 		return page, err

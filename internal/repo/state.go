@@ -88,6 +88,8 @@ type command struct {
 	Trust       *trustCommand
 	// EndsRepublication clears state.IsRepublishing.
 	EndsRepublication bool
+	// StartsAuthorityLogs only raises the format version.
+	StartsAuthorityLogs bool
 }
 
 type publicationCommand struct {
@@ -128,6 +130,8 @@ func (s *state) applyChange(command *command) *state {
 		next.FormatVersion = version
 	}
 	switch {
+	case command.StartsAuthorityLogs:
+		return &next
 	case command.EndsRepublication:
 		next.IsRepublishing = false
 		return &next

@@ -52,7 +52,7 @@ func (s *writeServer) uploadLargeQuery(request *http.Request, document []byte, c
 	objects := map[string][]byte{}
 	publication.ApplyChanges(objects, changes)
 	batches := publication.SplitUpload(publication.SelectROAs(objects))
-	if len(batches) <= 1 || s.replica.view.Load().state.getFormatVersion() < maxFormatVersion {
+	if len(batches) <= 1 || s.replica.view.Load().state.getFormatVersion() < ledgerFormatVersion {
 		return 0, nil
 	}
 	if err := measureROAs(objects).CheckQuota(); err != nil {

@@ -2,11 +2,13 @@ package repo
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -14,37 +16,45 @@ import (
 	"pathseal.example/pathseal/internal/rpki"
 )
 
-const alarmLedgerNotStarted = "ledger_not_started"
+const alarmUpgradeIncomplete = "repo_upgrade_incomplete"
 
 var errNoLedger = httpapi.Errorf(http.StatusNotImplemented, "the ledger starts once every replica runs this release")
 
-// startLedger gives a repository of an earlier release its ledger, once every replica can read it.
-func (r *replica) startLedger(ctx context.Context) error {
-	defer r.process.Alarms.Clear(alarmLedgerNotStarted)
+// upgradeFormat raises a repository of an earlier release to maxFormatVersion, once every replica can read that.
+// A recovery can bring back an earlier format, so it keeps watching.
+func (r *replica) upgradeFormat(ctx context.Context) error {
 	for {
-		view, _ := r.waitForView(ctx, hasLeader)
-		if ctx.Err() != nil || view.state.hasLedger() {
+		if r.view.Load().state.hasAuthorityLogs() {
+			r.process.Alarms.Clear(alarmUpgradeIncomplete)
+		}
+		view, _ := r.waitForView(ctx, func(view *replicaView) bool { return hasLeader(view) && !view.state.hasAuthorityLogs() })
+		if ctx.Err() != nil {
 			return nil
 		}
 		var optional consensus.ReplicaSet
-		if r.isLedgerLost.Load() { // Every replica has been upgraded, and no CA that has read a ledger publishes without one.
+		if r.isUpgradeLost.Load() { // Every replica has been upgraded, and that client cannot continue with the earlier format.
 			optional = view.status.Lineage.Absent
 		}
-		err := r.checkPeerFormats(ctx, ledgerFormatVersion, optional)
+		err := r.checkPeerFormats(ctx, maxFormatVersion, optional)
 		if err == nil {
-			_, err = r.commitCommand(ctx, func(current *state) (*command, error) {
-				return new(validator).buildLedgerStart(current, time.Now())
-			})
+			_, err = r.commitCommand(ctx, buildUpgradeStep)
 		}
-		if err == nil {
-			return nil
-		}
-		r.process.Alarms.Raise(alarmLedgerNotStarted, daemon.SeverityWarning, "the repository has no ledger yet: "+err.Error())
-		select {
-		case <-time.After(r.electionTimeout):
-		case <-ctx.Done():
+		if err != nil {
+			r.process.Alarms.Raise(alarmUpgradeIncomplete, daemon.SeverityWarning,
+				fmt.Sprintf("the repository still has format version %d: %v", view.state.getFormatVersion(), err))
+			clock.Sleep(ctx, r.electionTimeout)
 		}
 	}
+}
+
+func buildUpgradeStep(current *state) (*command, error) {
+	switch {
+	case current.hasAuthorityLogs():
+		return nil, nil
+	case current.hasLedger():
+		return &command{StartsAuthorityLogs: true}, nil
+	}
+	return new(validator).buildLedgerStart(current, time.Now())
 }
 
 // buildLedgerStart returns the command that records the certified members and their published keys.
