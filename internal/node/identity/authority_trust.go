@@ -22,14 +22,6 @@ func (a *Authority) parseOwnBundle() bundle {
 	return parsed
 }
 
-// startAfterRevocation keeps an earlier revocation of holder from covering a new certificate.
-func (a *Authority) startAfterRevocation(template *x509.Certificate, holder string) {
-	earliestStart := collectRevocationTimes(a.parseOwnBundle().lists...).getSubjectTime(holder).Add(time.Second)
-	if earliestStart.After(template.NotBefore) {
-		template.NotBefore = earliestStart
-	}
-}
-
 // startAfterPreviousRoot makes a member's new certificate supersede those of an earlier root in a trust update.
 func (a *Authority) startAfterPreviousRoot(template *x509.Certificate, holder string) {
 	for _, issued := range a.issued {

@@ -24,7 +24,7 @@ type issuedCertificate struct {
 	// KeyDigest is the SHA-256 of the SubjectPublicKeyInfo.
 	KeyDigest []byte    `json:"key_digest"`
 	RevokedAt time.Time `json:"revoked_at,omitzero"`
-	// NotBefore, NotAfter and IssuerKeyID are absent from the records of v0.1.0.
+	// NotBefore is the result of getIssueTime. It, NotAfter and IssuerKeyID are absent from the records of v0.1.0.
 	NotBefore   time.Time `json:"not_before,omitzero"`
 	NotAfter    time.Time `json:"not_after,omitzero"`
 	IssuerKeyID []byte    `json:"issuer_key_id,omitempty"`
@@ -48,7 +48,7 @@ func (a *Authority) RecordCertificate(certificatePEM []byte) error {
 	for _, holder := range listHolders(certificate) {
 		a.issued = append(a.issued, issuedCertificate{
 			Holder: holder, Serial: certificate.SerialNumber.Bytes(), KeyDigest: keyDigest[:],
-			NotBefore: certificate.NotBefore, NotAfter: certificate.NotAfter, IssuerKeyID: certificate.AuthorityKeyId,
+			NotBefore: getIssueTime(certificate), NotAfter: certificate.NotAfter, IssuerKeyID: certificate.AuthorityKeyId,
 			Hosts: listHosts(certificate), Certificate: memberCertificate,
 		})
 	}
@@ -140,7 +140,8 @@ func (a *Authority) revokeSubject(holder string) error {
 
 // revokeHolder marks the records of holder as revoked, and signs a new CRL.
 func (a *Authority) revokeHolder(holder string) error {
-	revokedAt := time.Now().Add(-clockSkewMargin)
+	// Another copy of the authority may have issued a certificate after the previous revocation.
+	revokedAt := clock.SelectLater(time.Now().Add(-clockSkewMargin), a.getNextIssueTime(holder))
 	for _, issued := range a.issued {
 		if issued.Holder == holder && issued.NotBefore.After(revokedAt) {
 			revokedAt = issued.NotBefore

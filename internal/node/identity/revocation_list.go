@@ -13,7 +13,7 @@ import (
 )
 
 // No host knows every certificate that the copies of an authority have issued. So besides serial numbers,
-// a CRL has a subject entry for each revoked holder, which covers all its certificates with a NotBefore up
+// a CRL has a subject entry for each revoked holder, which covers all its certificates with an issue time up
 // to the entry's time. The entry's serial number is computeSubjectSerial, and an extension names the holder.
 
 const uriNameTag = 6 // of a GeneralName, RFC 5280 section 4.2.1.6
@@ -26,7 +26,7 @@ type Revocation struct {
 	ASN uint32
 	// Subject is an identity URI, the URI of a member such as pathseal://as64500, or that of a root.
 	Subject string
-	// IssuedUntil is the latest NotBefore of the certificates that it covers.
+	// IssuedUntil is the latest issue time of the certificates that it covers.
 	IssuedUntil time.Time
 }
 
@@ -127,7 +127,7 @@ func (r revocationTimes) hasCertificate(certificate *x509.Certificate) bool {
 	}
 	_, isListed := r[certificate.SerialNumber.String()]
 	return isListed || r.hasMemberKey(certificate) || slices.ContainsFunc(listHolders(certificate), func(holder string) bool {
-		return !r.getSubjectTime(holder).Before(certificate.NotBefore)
+		return !r.getSubjectTime(holder).Before(getIssueTime(certificate))
 	})
 }
 
