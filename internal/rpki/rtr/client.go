@@ -48,6 +48,8 @@ type ClientOptions struct {
 	Credentials *identity.Credentials
 	Cycle       time.Duration
 	Handler     Handler
+	// Revocations, if set, is called like Handler.
+	Revocations RevocationReceiver
 }
 
 // Client mirrors one cache. It queries periodically and on Serial Notify, and reconnects after failures.

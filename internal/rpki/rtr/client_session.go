@@ -24,6 +24,8 @@ type clientSession struct {
 	negotiated bool
 	notified   bool // a Serial Notify has arrived after the latest query
 	probes     []api.Probe
+	// isSubscribed means that the cache sends revocation records instead of retired keys.
+	isSubscribed bool
 	// attestation is the latest one received. The cache omits it while the position is unchanged.
 	attestation model.Attestation
 }
@@ -31,6 +33,9 @@ type clientSession struct {
 // pollCache alternates between querying and waiting until the session fails.
 func (s *clientSession) pollCache() error {
 	handler := s.client.options.Handler
+	if err := s.subscribeToRevocations(); err != nil {
+		return err
+	}
 	for {
 		update, err := s.queryCache()
 		delay := s.client.retryDelay
@@ -68,10 +73,10 @@ func (s *clientSession) waitForNextQuery(deadline time.Time, checkInterval time.
 }
 
 func (s *clientSession) queryCache() (*Update, error) {
-	result := Update{Data: Data{ROAs: &roa.Table{}}, Extended: s.extended, HasRetiredKeys: s.extended}
+	result := Update{Data: Data{ROAs: &roa.Table{}}, Extended: s.extended, HasRetiredKeys: s.extended, HasRevocations: s.isSubscribed}
 	output := encoder{version: s.version}
 	base := s.client.base
-	isIncremental := base != nil && base.Version == s.version && base.Extended == s.extended
+	isIncremental := base != nil && base.Version == s.version && base.Extended == s.extended && base.HasRevocations == s.isSubscribed
 	if isIncremental {
 		result = *base
 		output.addPDU(typeSerialQuery, base.sessionID, base.serial)
@@ -163,6 +168,8 @@ func (s *clientSession) dispatchPDU() (pdu, error) {
 	case typeSerialNotify:
 		s.notified = true
 		return nil, nil
+	case typeRevocations:
+		return nil, s.receiveRevocations(message)
 	case typeProbes:
 		s.probes, err = parseProbes(message, s.probes)
 		if err == nil {

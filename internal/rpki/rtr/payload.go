@@ -40,7 +40,7 @@ type Data struct {
 	ReadAt time.Duration
 	// DegradedASNs lists networks whose keys are older than the attested position.
 	DegradedASNs []uint32
-	// RetiredKeys omits any key whose revocation counts as an emergency.
+	// RetiredKeys stands in for the revocation records on a session with release 0.3.0.
 	RetiredKeys []RetiredKey
 	// TrustUpdate is the federation's signed TLS roots and revocations, for Credentials.ApplyTrustUpdate.
 	TrustUpdate []byte

@@ -61,6 +61,8 @@ const (
 	typeTrustUpdate    pduType = 198
 	typeRetiredKey     pduType = 199
 	typeReportDetails  pduType = 200
+	typeSubscription   pduType = 201
+	typeRevocations    pduType = 202
 )
 
 // ErrorCode is the code of an Error Report PDU.
@@ -142,6 +144,10 @@ func getLengthLimits(version uint8, kind pduType, extended bool) (minimum, maxim
 		return 16, 16
 	case typeRetiredKey:
 		return 41, 41
+	case typeSubscription:
+		return 8 + cursorLength, 8 + cursorLength
+	case typeRevocations:
+		return 8 + cursorLength, maxListPDULength
 	case typeAttestation:
 		return 8, maxAttestationLength
 	case typeViewStatus, typeProbes, typeReport:

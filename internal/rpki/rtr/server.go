@@ -21,6 +21,7 @@ import (
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -47,6 +48,8 @@ type Server struct {
 	options ServerOptions
 	current atomic.Pointer[snapshot]
 	probes  atomic.Pointer[[]api.Probe]
+	// revocations is nil before the first SetRevocations.
+	revocations atomic.Pointer[revocation.Log]
 
 	mutex    sync.Mutex // also serializes Publish
 	sessions map[*serverSession]struct{}

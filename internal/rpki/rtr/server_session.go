@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -46,6 +47,8 @@ type serverSession struct {
 	notified     bool      // a Serial Notify was sent after the latest query
 	sentSnapshot *snapshot // nil if the latest query got no data
 	sentProbes   []api.Probe
+	// sentRevocations is nil unless the router has subscribed to the revocation records.
+	sentRevocations *revocation.Cursor
 }
 
 // getSessionID returns a different ID for each protocol version, as RFC 8210 recommends.
@@ -79,6 +82,8 @@ func (s *serverSession) handleRequests() error {
 			err = s.handleReport(message)
 		case typeReportDetails:
 			s.details, err = parseReportDetails(message)
+		case typeSubscription:
+			s.handleSubscription(message)
 		case typeRefreshRequest:
 			s.refreshRequestedAt.Store(int64(clock.Now()))
 			if callback := s.server.options.OnRefreshRequest; callback != nil {
@@ -136,6 +141,9 @@ func (s *serverSession) answerQuery(query pdu) error {
 	s.notified = false
 	s.notifiedAt.Store(0)
 	current := s.getSnapshot()
+	if err := s.sendRevocations(); err != nil {
+		return err
+	}
 	if current == nil {
 		s.sentSnapshot = nil
 		return s.sendErrorReport(s.version, newError(CodeNoDataAvailable, "the cache has no fresh validated repository read"))
@@ -221,7 +229,7 @@ func (s *serverSession) sendKeys(output *encoder, keys iter.Seq[keyChange]) erro
 }
 
 func (s *serverSession) sendRetiredKeys(output *encoder, changes iter.Seq[retiredKeyChange]) error {
-	if !s.extended {
+	if !s.extended || s.sentRevocations != nil {
 		return nil
 	}
 	for change := range changes {
@@ -259,6 +267,9 @@ func (s *serverSession) sendNotifications() error {
 	defer s.mutex.Unlock()
 	if !s.negotiated {
 		return nil
+	}
+	if err := s.sendRevocations(); err != nil {
+		return err
 	}
 	output := encoder{version: s.version}
 	if current := s.getSnapshot(); current != nil {

@@ -16,6 +16,8 @@ type Update struct {
 	Extended bool
 	// HasRetiredKeys means that the cache can state RetiredKeys. Otherwise the list is empty for lack of data.
 	HasRetiredKeys bool
+	// HasRevocations means that ClientOptions.Revocations has every record of the read. RetiredKeys is then empty.
+	HasRevocations bool
 	// Version is the protocol version. Version 0 carries no keys.
 	Version uint8
 	// ExpireInterval is how long after ReadAt the data of a standard session may be used.
