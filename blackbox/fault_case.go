@@ -194,9 +194,9 @@ func (l *caseLab) crashNodes(nodeIDs ...string) (restart func()) {
 	return l.startFaults("crash --node %s", nodeIDs...)
 }
 
-// cutOffRouters partitions routers from their caches. BGP and key delivery continue.
+// cutOffRouters partitions routers from their caches and from the relay. BGP and key delivery continue.
 func (l *caseLab) cutOffRouters(names ...string) (heal func()) {
-	return l.startFaults("partition --scope cache_router --isolated router:%s", names...)
+	return l.startFaults("partition --scope view --isolated router:%s", names...)
 }
 
 // loseWrites runs write, and then recovers the repository from the only disk that lacks its effects.

@@ -96,7 +96,7 @@ func (l *lab) planInterval(name string, random *rand.Rand) *plan {
 		}
 	case "no_key_or_view":
 		p.faults = []string{
-			"partition --scope cache_router --duration 4.5 --isolated router:" + signers[5].Name,
+			"partition --scope view --duration 4.5 --isolated router:" + signers[5].Name,
 			"crash --at 0.2 --duration 0.02 --node router:" + signers[5].Name,
 		}
 	case "router_disks":
@@ -104,7 +104,7 @@ func (l *lab) planInterval(name string, random *rand.Rand) *plan {
 		p.addFault(0.05, 2, "crash --node router:%s --disk wiped", second.Name)
 		p.addRandomFault(2, "ca", first.ASN)
 	case "cut_off":
-		p.addFault(3, 4, "partition --isolated router:%s --scope cache_router", signers[4].Name)
+		p.addFault(3, 4, "partition --isolated router:%s --scope view", signers[4].Name)
 		p.addFault(2, 4, selectRandom(random, "partition --isolated as:%d", "pause --node as:%d",
 			"partition --isolated cache:%d,cache:backup-0,cache:backup-1 --scope repository"), second.ASN)
 	case "emergencies":

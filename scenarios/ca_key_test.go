@@ -80,7 +80,7 @@ func TestCAKeysAreReplacedWhileEachRoleFails(t *testing.T) {
 		"partitions": {
 			`"type": "partition", "isolated": ["ca:64500"]`, `"type": "partition", "isolated": ["ca:ta"]`,
 			`"type": "partition", "isolated": ["replica:0", "replica:1"]`, `"type": "partition", "isolated": ["cache:64502"]`,
-			`"type": "partition", "isolated": ["router:r4"], "scope": "cache_router"`,
+			`"type": "partition", "isolated": ["router:r4"], "scope": "view"`,
 		},
 	} {
 		for _, name := range []string{"64500", "trust-anchor"} {

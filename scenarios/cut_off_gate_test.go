@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -15,7 +14,7 @@ func TestScheduledSwitchWaitsForACutOffRouterUntilItHealsOrDies(t *testing.T) {
 		t.Run(name+" is cut off", func(t *testing.T) {
 			star := startStar(t, false)
 			star.watchRoutes("b", "l")
-			heal := star.cutConnections(inventory.KindRTR, "router:"+name)
+			heal := star.cutOffRouters("router:" + name)
 			signingSKI := star.rollKey("a").NewSKI
 			id := star.startRollover()
 			assert.Contains(t, star.waitForAlarm(star.FindNode("ca:64500"), "gate_held").Text, ": "+name+" of AS")

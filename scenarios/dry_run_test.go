@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -40,7 +39,7 @@ func TestDryRunCountsRoutesAndNamesRisksWithoutChangingAnything(t *testing.T) {
 	assert.Contains(t, risks, api.RiskNoDrain)
 	assert.Equal(t, map[string]string{"c": api.CauseRejectsUnsigned}, mapCauses(risks[api.RiskNoFallback].Routers))
 
-	heal := star.cutConnections(inventory.KindRTR, "router:b")
+	heal := star.cutOffRouters("router:b")
 	result, risks := star.runDryRun("a")
 	assert.Equal(t, map[string]string{"b": api.CauseSilent}, mapCauses(risks[api.RiskCutOffRouters].Routers))
 	assert.Contains(t, risks, api.RiskNoFallback)

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
-	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/lab/scenario"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -38,7 +38,7 @@ func TestCutOffTransitRouterKeepsRoutesThroughTwoRollovers(t *testing.T) {
 func checkCutOffTransitRouter(t *testing.T, formatFlag string) {
 	star := startStar(t, false, formatFlag, "--push=false")
 	star.watchRoutes("b", "c", "l")
-	heal := star.cutConnections(inventory.KindRTR, "router:b")
+	heal := star.cutOffRouters("router:b")
 	star.rollKey("a")
 	labtest.RunJSON(t, nil, "rollover", "start", "a", "--allow-fallback", "--lab", star.Directory)
 	star.waitForRouter("b", "updates under the third key", func(status api.RouterStatus) bool {
@@ -55,7 +55,7 @@ func TestFirstKeyLosesNoRouteBehindCutOffRouter(t *testing.T) {
 	star.rollKey("a", "--emergency", "--quarantine")
 	star.waitForBest(starUnsigned, "b", "c", "l")
 	star.watchRoutes("b", "c", "l")
-	heal := star.cutConnections(inventory.KindRTR, "router:b")
+	heal := star.cutOffRouters("router:b")
 	labtest.RunJSON(t, nil, "rollover", "start", "a", "--wait", "--lab", star.Directory)
 	star.prependPrefix("b", "c", "l")
 	heal()
@@ -68,7 +68,7 @@ func TestCutOffReflectorsKeepRoutesOfTheirClients(t *testing.T) {
 	star.watchRoutes("b2", "d")
 	assert.Equal(t, api.DrainComplete, star.rollKey("a").DrainResult)
 	star.waitForSignedRoutes() // The reflectors must have the new standby before they are cut off.
-	heal := star.cutConnections(inventory.KindRTR, "router:0-reflector", "router:1-reflector")
+	heal := star.cutOffRouters("router:0-reflector", "router:1-reflector")
 	star.rollKey("a")
 	star.rollKey("a", "--allow-fallback")
 	star.waitForBest(starUnsigned, "b2", "d")
@@ -85,8 +85,8 @@ func TestChainOfCutOffRoutersKeepsRoutesAndRejectsForgeries(t *testing.T) {
 func checkChainOfCutOffRouters(t *testing.T, formatFlag string) {
 	star := startStar(t, true, formatFlag)
 	stopWatching := star.watchRoutes("b", "b2", "c", "d", "e", "l")
-	healFirst := star.cutConnections(inventory.KindRTR, "router:b")
-	healOthers := star.cutConnections(inventory.KindRTR, "router:c", "router:b2")
+	healFirst := star.cutOffRouters("router:b")
+	healOthers := star.cutOffRouters("router:c", "router:b2")
 	star.rollKey("a", "--emergency", "--all-keys")
 	star.waitForBest(starUnsigned, "b", "b2", "c", "d", "e")
 	healFirst()
@@ -116,7 +116,7 @@ func TestRestartedRouterIgnoresViewReadBeforeItsStart(t *testing.T) {
 	star := startStar(t, false)
 	star.watchRoutes("c", "l")
 	caches := star.FindNode("router:b").Caches
-	heal := star.cutConnections(inventory.KindRRDP, caches[0])
+	heal := star.partitionNodes(scenario.ScopeRepository, caches[0])
 	star.rollKey("a")
 	star.rollKey("a", "--emergency")
 	restartBackup := star.crashNode(caches[1])
@@ -140,7 +140,7 @@ func TestKeyThatReturnsAfterManifestExpiryLosesNoRouteBehindLaggingCaches(t *tes
 	require.NoError(t, err)
 	restart := star.crashNode("ca:64500")
 	star.waitForRouter("b", "no key of a", func(status api.RouterStatus) bool { return status.View.KeyCount == before.View.KeyCount-2 })
-	heal := star.cutConnections(inventory.KindRRDP, star.FindNode("router:b").Caches...)
+	heal := star.partitionNodes(scenario.ScopeRepository, star.FindNode("router:b").Caches...)
 	restart()
 	star.waitForRouter("a", "a signing key", func(status api.RouterStatus) bool { return !status.SigningSKI.IsZero() })
 	star.prependPrefix("b", "c", "l")
@@ -151,7 +151,7 @@ func TestKeyThatReturnsAfterManifestExpiryLosesNoRouteBehindLaggingCaches(t *tes
 func TestCutOffRouterRollsItsOwnKeyByGoingUnsigned(t *testing.T) {
 	star := startStar(t, false)
 	star.watchRoutes("b", "c", "l")
-	heal := star.cutConnections(inventory.KindRTR, "router:b")
+	heal := star.cutOffRouters("router:b")
 	star.rollKey("b")
 	star.rollKey("b", "--allow-fallback")
 	star.waitForBest(starUnsigned, "c")

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
-	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/lab/scenario"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 )
@@ -63,7 +63,7 @@ func TestRolloverWaitsForCutOffRouterWhileAnotherRejectsUnsignedRoutes(t *testin
 		t.Run(name+" is cut off", func(t *testing.T) {
 			star := startStarWithStrictRouter(t)
 			star.watchRoutes("c")
-			heal := star.cutConnections(inventory.KindRTR, "router:"+name)
+			heal := star.cutOffRouters("router:" + name)
 			star.rollKey("a")
 			id := star.startRollover()
 			held := star.waitForRollover(id, "it has left the stage or been in it for three cycles", func(rollover api.Rollover) bool {
@@ -93,7 +93,7 @@ func TestStatusTellsAPausedRouterFromItsCutOffCaches(t *testing.T) {
 	}
 	waitForCause(api.CauseSilent)
 	assert.Contains(t, star.runCommand("rollover", "status", "a").Stdout, "its cache is connected")
-	heal := star.cutConnections(inventory.KindRRDP, paused.Caches...)
+	heal := star.partitionNodes(scenario.ScopeRepository, paused.Caches...)
 	require.NoError(t, star.supervisor.ResumeNodes(t.Context(), paused))
 	waitForCause(api.CauseCachesSilent)
 	heal()
@@ -102,7 +102,7 @@ func TestStatusTellsAPausedRouterFromItsCutOffCaches(t *testing.T) {
 
 func TestResultNamesTheRouterThatConfirmedNeitherDrainNorRevocation(t *testing.T) {
 	star := startStar(t, false)
-	star.cutConnections(inventory.KindRTR, "router:c")
+	star.cutOffRouters("router:c")
 	result := star.waitForResult(star.startRollover())
 	assert.Equal(t, api.DrainUnconfirmed, result.DrainResult)
 	assert.Equal(t, map[string]string{"c": api.CauseSilent}, mapCauses(result.Skipped))

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"bufio"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/lab/scenario"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 )
@@ -85,9 +87,8 @@ func TestScheduledDrainWaitsWhileAllRoutersAreSilent(t *testing.T) {
 
 func TestStatusExplainsAGateThatACutOffRouterHolds(t *testing.T) {
 	lab := startMemberLab(t, 3*time.Second)
-	lab.blockConnections(func(connection inventory.Connection) bool {
-		return connection.Source == "router:r8" && connection.Kind == inventory.KindRTR
-	})
+	connections := scenario.ListCutConnections(lab.Inventory, scenario.ScopeView, lab.FindNode("router:r8"))
+	lab.blockConnections(func(connection inventory.Connection) bool { return slices.Contains(connections, connection) })
 	lab.runJSON(nil, "rollover", "start", "r4")
 	holdout := lab.waitForStatus("r8 is named as silent", func(status api.RolloverStatus) bool {
 		require.NotNil(t, status.Current, "no holdout had the cause %q", api.CauseSilent)

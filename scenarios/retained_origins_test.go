@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
-	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/lab/scenario"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/operator/enrolment"
@@ -87,7 +87,7 @@ func TestMemberWhoseCAStaysDownKeepsItsOriginsUntilItReturns(t *testing.T) {
 func TestRouterBehindCutOffCachesKeepsEveryOrigin(t *testing.T) {
 	star := startCoveredStar(t)
 	star.watchRoutes("b", "c", "l")
-	heal := star.cutConnections(inventory.KindRRDP, star.FindNode("router:b").Caches...)
+	heal := star.partitionNodes(scenario.ScopeRepository, star.FindNode("router:b").Caches...)
 	star.waitForRouter("b", "a view older than a manifest", func(status api.RouterStatus) bool {
 		return status.View.AgeSeconds > (shortManifestLifetime + starCycle).Seconds()
 	})

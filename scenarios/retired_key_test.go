@@ -36,8 +36,8 @@ func TestRoutesOfAPeerThatNeverResignsGoWithTheRequest(t *testing.T) {
 func TestRouterThatTheDrainSkippedKeepsItsRoutesWhenItHealsBeforeTheResignsArrive(t *testing.T) {
 	star := startStar(t, true, "--hold-time", "9s")
 	star.watchRoutes("c", "e")
-	heal := star.cutConnections(inventory.KindRTR, "router:b", "router:c")
-	healCustomer := star.cutConnections(inventory.KindRTR, "router:e")
+	heal := star.cutOffRouters("router:b", "router:c")
+	healCustomer := star.cutOffRouters("router:e")
 	time.Sleep(star.HoldTime.Duration() + star.RestartTime.Duration()) // A drain now skips all three at once.
 	// The blocked session stands for the re-sign time of a full table.
 	resume := star.blockConnections(func(connection inventory.Connection) bool {

@@ -13,9 +13,9 @@ import (
 
 var starValid = api.BestCounts{Valid: starPrefixCount}
 
-// isolateExceptBGP cuts a router from its caches and its CA.
+// isolateExceptBGP cuts a router from its caches, the relay and its CA.
 func (s *starLab) isolateExceptBGP(id string) (heal func()) {
-	endFault := s.recordFault(inventory.FaultRecord{Type: scenario.TypePartition, Scope: scenario.ScopeCacheRouter, Nodes: []string{id}})
+	endFault := s.recordFault(inventory.FaultRecord{Type: scenario.TypePartition, Scope: scenario.ScopeView, Nodes: []string{id}})
 	unblock := s.blockConnections(func(connection inventory.Connection) bool {
 		return connection.Kind != inventory.KindBGP && (connection.Source == id || connection.Destination == id)
 	})

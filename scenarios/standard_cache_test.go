@@ -57,7 +57,7 @@ func TestRevokedRoutesAreNotReadmittedBehindStandardCache(t *testing.T) {
 			star := initStar(t, false)
 			labtest.UpLab(t, star.Inventory)
 			star.useStandardRTR("c")
-			star.cutConnections(inventory.KindRTR, "router:a", "router:b")
+			star.cutOffRouters("router:a", "router:b")
 			star.blockConnections(func(connection inventory.Connection) bool {
 				return connection.Kind == inventory.KindActivation && connection.Source == "ca:64500"
 			})

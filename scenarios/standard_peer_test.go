@@ -13,7 +13,6 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/lab/forge"
-	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router"
 	"pathseal.example/pathseal/internal/router/signer"
@@ -106,7 +105,7 @@ func TestFallbackKeepsTheRoutesOfAStandardPeerThatPreservesNoForwardingState(t *
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := startStandardPeerLab(t, capability)
-			heal := l.cutConnections(inventory.KindRTR, "router:b")
+			heal := l.cutOffRouters("router:b")
 			l.rollOriginKey()
 			l.rollOriginKey("--allow-fallback")
 			l.waitForSessionFallback(api.FallbackKeyUnavailable)
@@ -124,7 +123,7 @@ func TestFallbackKeepsTheRoutesOfAStandardPeerThatPreservesNoForwardingState(t *
 
 func TestRolloverWaitsForACutOffRouterWhosePeerCannotBeAsked(t *testing.T) {
 	l := startStandardPeerLab(t, nil)
-	heal := l.cutConnections(inventory.KindRTR, "router:b")
+	heal := l.cutOffRouters("router:b")
 	l.rollOriginKey()
 	id := l.startRollover()
 	held := l.waitForRollover(id, "it has left the stage or been in it for three cycles", func(rollover api.Rollover) bool {

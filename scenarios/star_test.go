@@ -71,15 +71,20 @@ func startStar(t *testing.T, isExtended bool, initArguments ...string) *starLab 
 	return star
 }
 
-// cutConnections cuts routers from their caches (inventory.KindRTR) or caches from the repository (inventory.KindRRDP).
-func (s *starLab) cutConnections(kind inventory.ConnectionKind, ids ...string) (heal func()) {
-	scope := map[inventory.ConnectionKind]string{
-		inventory.KindRTR: scenario.ScopeCacheRouter, inventory.KindRRDP: scenario.ScopeRepository,
-	}[kind]
+// cutOffRouters cuts routers from their caches and from the relay.
+func (s *starLab) cutOffRouters(ids ...string) (heal func()) {
+	return s.partitionNodes(scenario.ScopeView, ids...)
+}
+
+// partitionNodes cuts the connections of scope between the nodes and all others.
+func (s *starLab) partitionNodes(scope string, ids ...string) (heal func()) {
 	endFault := s.recordFault(inventory.FaultRecord{Type: scenario.TypePartition, Scope: scope, Nodes: ids})
-	unblock := s.blockConnections(func(connection inventory.Connection) bool {
-		return connection.Kind == kind && slices.Contains(ids, connection.Source)
-	})
+	var nodes []*inventory.Node
+	for _, id := range ids {
+		nodes = append(nodes, s.FindNode(id))
+	}
+	connections := scenario.ListCutConnections(s.Inventory, scope, nodes...)
+	unblock := s.blockConnections(func(connection inventory.Connection) bool { return slices.Contains(connections, connection) })
 	return func() {
 		unblock()
 		endFault()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki/roa"
@@ -28,7 +27,7 @@ func TestValidatorWithoutKeysRejectsWrongOriginsAndLeavesSignedRoutes(t *testing
 			labtest.UpLab(t, star.Inventory)
 			star.watchRoutes("b", "c", "l")
 
-			heal := star.cutConnections(inventory.KindRTR, "router:b")
+			heal := star.cutOffRouters("router:b")
 			star.waitForRouter("b", "a view three cycles old", func(status api.RouterStatus) bool {
 				return status.View.AgeSeconds > 3*starCycle.Seconds()
 			})

@@ -42,6 +42,7 @@ const (
 	SubtypeStaleKeys        ExtensionSubtype = 0x14
 	SubtypeCompactResign    ExtensionSubtype = 0x20
 	SubtypePacked           ExtensionSubtype = 0x30
+	SubtypeRelay            ExtensionSubtype = 0x40
 )
 
 // TypeExtension is the type that Session.ReadMessages gives an extension message. On the wire it
@@ -72,4 +73,12 @@ func FinishExtension(dst []byte, start int) []byte { return finishMessage(dst, s
 // parseExtension decodes the body of a ROUTE-REFRESH with safiExtension.
 func parseExtension(body []byte) Message {
 	return Message{Type: TypeExtension, Subtype: ExtensionSubtype(body[2]), Body: body[extensionPrefixLength:]}
+}
+
+// IsRelayExtension reports whether a message from SplitMessage or Session.ReadMessages belongs to FeatureRelay.
+func (m Message) IsRelayExtension() bool {
+	if m.Type == TypeRouteRefresh && m.Body[3] == safiExtension {
+		m = parseExtension(m.Body)
+	}
+	return m.Type == TypeExtension && m.Subtype&^0x0f == SubtypeRelay
 }

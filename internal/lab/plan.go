@@ -240,6 +240,9 @@ func (p *plan) addSessions() {
 			Name: remote.Name, Address: address, ASN: remote.ASN, RouterID: netip.MustParseAddr(remote.RouterID),
 			Role: roles[[2]uint32{local.ASN, remote.ASN}], Passive: isPassive,
 		}, RouteReflectorClient: isClient}
+		if !local.Signing { // A legacy router stands for another vendor's hardware.
+			peer.Relay = new(false)
+		}
 		// A peer refuses a next hop that is its own address, as it may be behind a proxy on another loopback address.
 		// It also refuses one that is a loopback address of another host, as the dialer's end of a proxied session is.
 		isLoopbackPair := getLoopbackIP(local.Host) != "" && getLoopbackIP(remote.Host) != ""

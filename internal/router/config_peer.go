@@ -54,6 +54,8 @@ type SessionConfig struct {
 	Multihop bool `toml:"multihop,omitempty"`
 	// isFamilyDisabled is derived from PeerConfig.Families.
 	isFamilyDisabled [bgp.FamilyCount]bool
+	// isRelayDisabled is derived from PeerConfig.Relay.
+	isRelayDisabled bool
 }
 
 // PeerConfig is one [[peer]] table.
@@ -64,6 +66,8 @@ type PeerConfig struct {
 	NextHopIPv6 netip.Addr `toml:"next_hop_ipv6,omitempty"`
 	// RequireBGPsec rejects the peer's unsigned routes.
 	RequireBGPsec bool `toml:"require_bgpsec,omitempty"`
+	// Relay, unless false, lets the router and the peer reach their caches through each other.
+	Relay *bool `toml:"relay,omitempty"`
 	// MaxPrefixes closes the session when the peer has sent more prefixes. Zero means no limit.
 	MaxPrefixes uint32 `toml:"max_prefixes,omitempty"`
 	// Families lists the address families to offer. The default is both.
@@ -107,6 +111,7 @@ func (c *Config) validatePeers() error {
 	for index := range c.Peers {
 		peer := &c.Peers[index]
 		peer.Name = cmp.Or(peer.Name, peer.Address)
+		peer.isRelayDisabled = peer.Relay != nil && !*peer.Relay
 		if err := cmp.Or(peer.validate(c), peer.parseFamilies(), peer.compilePolicy(c, local, library)); err != nil {
 			return fmt.Errorf("peer %d (%q): %w", index+1, peer.Name, config.AtIndex(err, "peer", index))
 		}

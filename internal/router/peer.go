@@ -98,6 +98,9 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 		GracefulRestart: true, Restarting: r.restarted && !isClosed(r.advertising), RestartTime: r.config.RestartTime.Duration(),
 		RestartFamilies: families, ForwardingPreserved: selectFamilies(r.restarted || p.sessions.Load().establishedCount > 0),
 	}
+	if !p.config.isRelayDisabled {
+		capabilities.Features |= bgp.FeatureRelay
+	}
 	if r.config.BGPsec {
 		capabilities.Features |= bgp.FeatureBGPsecConfigured | bgp.FeaturePacked
 	}

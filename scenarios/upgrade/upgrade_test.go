@@ -19,6 +19,7 @@ import (
 	"pathseal.example/pathseal/internal/lab/audit"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/lab/scenario"
 	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
@@ -140,9 +141,7 @@ func (f *fabric) upgradeDuringRollovers(node *inventory.Node, index int) {
 // upgradeCADuringRollover holds a rollover at a gate while its CA stops. The index selects its kind and the gate.
 func (f *fabric) upgradeCADuringRollover(router string, index int) {
 	holdout := f.FindNode("router:" + quarantinedRouter)
-	connections := slices.DeleteFunc(slices.Clone(f.Connections), func(connection inventory.Connection) bool {
-		return connection.Kind != inventory.KindRTR || connection.Source != holdout.ID
-	})
+	connections := scenario.ListCutConnections(f.Inventory, scenario.ScopeView, holdout)
 	require.NoError(f.t, f.supervisor.BlockConnections(f.t.Context(), "holdout", connections))
 	f.startRollover(api.RolloverRequest{Router: router, Emergency: index%3 > 0, AllKeys: index%3 == 2})
 	authority := f.getCA(router)

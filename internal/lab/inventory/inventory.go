@@ -102,6 +102,7 @@ const (
 	KindPublication ConnectionKind = "publication" // CA to replica
 	KindActivation  ConnectionKind = "activation"  // CA to router
 	KindRaft        ConnectionKind = "raft"        // replica to replica
+	KindRelay       ConnectionKind = "relay"       // the relay messages within a BGP connection
 )
 
 // Connection is a TCP proxy between two nodes, given by ID. The supervisor of Source runs it.
@@ -114,6 +115,23 @@ type Connection struct {
 	Target string `json:"target"`
 	// SourceIP is the address from which the proxy dials Target. If empty, the kernel chooses it.
 	SourceIP string `json:"source_ip,omitempty"`
+}
+
+// GetRelay returns the connection that stands for the relay messages of a BGP connection, which can be blocked alone.
+func (c Connection) GetRelay() Connection {
+	c.Kind, c.Listen = KindRelay, c.Listen+"/relay"
+	return c
+}
+
+// ListBlockableConnections returns Connections, followed by the relay of each BGP connection.
+func (m *Inventory) ListBlockableConnections() []Connection {
+	connections := slices.Clone(m.Connections)
+	for _, connection := range m.Connections {
+		if connection.Kind == KindBGP {
+			connections = append(connections, connection.GetRelay())
+		}
+	}
+	return connections
 }
 
 // Load reads the inventory of the lab in directory. Every error is a config.InputError.

@@ -1,5 +1,5 @@
 // Package proxy owns the TCP proxies between a lab's nodes. A proxy can be blocked, which looks
-// like a network partition, and on a BGP link it can observe and inject messages.
+// like a network partition, and on a BGP link it can observe, hold and inject messages.
 package proxy
 
 import (
@@ -30,8 +30,8 @@ const (
 
 // Set is a group of running proxies. It is safe for concurrent use.
 type Set struct {
-	byListen map[string]*proxy
-	taps     map[[2]string]*tap // by the node IDs of sender and receiver
+	barriers map[string]*barrier // by Connection.Listen
+	taps     map[[2]string]*tap  // by the node IDs of sender and receiver
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
 }
@@ -41,17 +41,15 @@ type proxy struct {
 	dialer net.Dialer
 	// forwardTap and reverseTap are nil unless the connection is a BGP link.
 	forwardTap, reverseTap *tap
-
-	mutex    sync.Mutex
-	blockIDs map[string]bool
-	// unblocked is non-nil while blockIDs is not empty, and is closed when it becomes empty.
-	unblocked chan struct{}
+	// barrier holds all data, and relayBarrier only the relay messages of a BGP link.
+	barrier
+	relayBarrier barrier
 }
 
 // Listen starts a proxy for each connection.
 func Listen(connections []inventory.Connection) (*Set, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	set := &Set{byListen: map[string]*proxy{}, taps: map[[2]string]*tap{}, cancel: cancel}
+	set := &Set{barriers: map[string]*barrier{}, taps: map[[2]string]*tap{}, cancel: cancel}
 	var listenConfig net.ListenConfig
 	listenConfig.SetMultipathTCP(false)
 	for _, connection := range connections {
@@ -61,7 +59,7 @@ func Listen(connections []inventory.Connection) (*Set, error) {
 			return nil, fmt.Errorf("proxy from %s to %s: %w", connection.Source, connection.Destination, err)
 		}
 		context.AfterFunc(ctx, func() { _ = listener.Close() })
-		p := &proxy{target: connection.Target, blockIDs: map[string]bool{}}
+		p := &proxy{target: connection.Target}
 		p.dialer = net.Dialer{Timeout: dialTimeout}
 		if connection.SourceIP != "" {
 			p.dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(connection.SourceIP)}
@@ -70,8 +68,9 @@ func Listen(connections []inventory.Connection) (*Set, error) {
 			p.forwardTap, p.reverseTap = &tap{proxy: p}, &tap{proxy: p}
 			set.taps[[2]string{connection.Source, connection.Destination}] = p.forwardTap
 			set.taps[[2]string{connection.Destination, connection.Source}] = p.reverseTap
+			set.barriers[connection.GetRelay().Listen] = &p.relayBarrier
 		}
-		set.byListen[connection.Listen] = p
+		set.barriers[connection.Listen] = &p.barrier
 		set.tasks.Go(func() {
 			for ctx.Err() == nil {
 				if client, err := listener.Accept(); err == nil {
@@ -95,36 +94,13 @@ func (s *Set) Close() {
 // While a proxy has any blockID it delivers nothing, not even a close.
 func (s *Set) SetBlocked(blockID string, listenAddresses []string, isBlocked bool) error {
 	for _, address := range listenAddresses {
-		p := s.byListen[address]
-		if p == nil {
+		selected := s.barriers[address]
+		if selected == nil {
 			return config.InputErrorf("no proxy listens on %s", address)
 		}
-		p.setBlocked(blockID, isBlocked)
+		selected.setBlocked(blockID, isBlocked)
 	}
 	return nil
-}
-
-func (p *proxy) setBlocked(blockID string, isBlocked bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if isBlocked {
-		p.blockIDs[blockID] = true
-	} else {
-		delete(p.blockIDs, blockID)
-	}
-	if len(p.blockIDs) > 0 && p.unblocked == nil {
-		p.unblocked = make(chan struct{})
-	} else if len(p.blockIDs) == 0 && p.unblocked != nil {
-		close(p.unblocked)
-		p.unblocked = nil
-	}
-}
-
-// getUnblockSignal returns nil if the proxy is not blocked.
-func (p *proxy) getUnblockSignal() <-chan struct{} {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.unblocked
 }
 
 // waitUntilUnblocked returns false if ctx ends first, or if newClient, which may be nil, disconnects.
@@ -187,7 +163,7 @@ func (p *proxy) forwardStream(ctx context.Context, source, destination *net.TCPC
 	if t != nil {
 		stream := &messageStream{tap: t, destination: destination}
 		defer t.stream.CompareAndSwap(stream, nil)
-		write = stream.writeWholeMessages
+		write = func(data []byte) (int, error) { return stream.writeWholeMessages(ctx, data) }
 	}
 	buffer := make([]byte, minBufferBytes)
 	filledCount := 0

@@ -128,3 +128,21 @@ func TestInjectionNeverSplitsAMessage(t *testing.T) {
 		expectData(t, ends[receiver], slices.Concat(injected, update))
 	}
 }
+
+func TestBlockedRelayHoldsOnlyRelayMessages(t *testing.T) {
+	f := startProxy(t, inventory.KindBGP)
+	relayListen := []string{inventory.Connection{Listen: f.listen}.GetRelay().Listen}
+	first, second := bgp.AppendExtension(nil, bgp.SubtypeRelay, []byte{1}), bgp.AppendExtension(nil, bgp.SubtypeRelay+15, []byte{2})
+	other := bgp.AppendExtension(nil, bgp.SubtypePacked, []byte{3})
+	client := f.adoptConnection(net.Dial("tcp", f.listen))
+	server := f.adoptConnection(f.target.Accept())
+	for _, ends := range [][2]net.Conn{{client, server}, {server, client}} {
+		require.NoError(t, f.SetBlocked("relay", relayListen, true))
+		sendData(t, ends[0], slices.Concat(first, other, second))
+		expectData(t, ends[1], other)
+		expectReadError(t, ends[1], silencePeriod, os.ErrDeadlineExceeded)
+		require.NoError(t, f.SetBlocked("relay", relayListen, false))
+		sendData(t, ends[0], first)
+		expectData(t, ends[1], slices.Concat(first, second, first))
+	}
+}

@@ -1,13 +1,19 @@
 package proxy
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/node/config"
 )
+
+// maxHeldBytes bounds the relay messages that one direction of a connection holds. More end the connection.
+const maxHeldBytes = 16 << 20
 
 // tap is one direction of a BGP link, across its TCP connections.
 type tap struct {
@@ -21,16 +27,70 @@ type tap struct {
 type messageStream struct {
 	tap         *tap
 	destination net.Conn
+
+	// mutex guards held, the relay messages that wait for the relay barrier.
+	mutex sync.Mutex
+	held  []byte
 }
 
 // writeWholeMessages forwards the complete messages at the start of data and returns their length.
-func (s *messageStream) writeWholeMessages(data []byte) (int, error) {
+func (s *messageStream) writeWholeMessages(ctx context.Context, data []byte) (int, error) {
 	length, hasKeepalive := measureWholeMessages(data)
-	writtenCount, err := s.destination.Write(data[:length])
+	passed, err := s.holdRelayMessages(ctx, data[:length])
+	if err == nil {
+		_, err = s.destination.Write(passed)
+	}
 	if hasKeepalive {
 		s.tap.stream.Store(s)
 	}
-	return writtenCount, err
+	return length, err
+}
+
+// holdRelayMessages returns the part of messages that may be forwarded now.
+func (s *messageStream) holdRelayMessages(ctx context.Context, messages []byte) (passed []byte, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	wasEmpty := len(s.held) == 0
+	if wasEmpty && s.tap.proxy.relayBarrier.getUnblockSignal() == nil {
+		return messages, nil
+	}
+	for len(messages) > 0 {
+		message, length, _ := bgp.SplitMessage(messages)
+		if length == 0 {
+			length = len(messages) // The receiver handles broken framing.
+		}
+		if message.IsRelayExtension() {
+			s.held = append(s.held, messages[:length]...)
+		} else {
+			passed = append(passed, messages[:length]...)
+		}
+		messages = messages[length:]
+	}
+	if wasEmpty && len(s.held) > 0 {
+		go s.releaseHeldMessages(ctx)
+	}
+	if len(s.held) > maxHeldBytes {
+		return nil, errors.Join(fmt.Errorf("held relay messages exceed %d bytes", maxHeldBytes), s.destination.Close())
+	}
+	return passed, nil
+}
+
+// releaseHeldMessages forwards held once neither barrier is blocked, unless ctx ends first.
+func (s *messageStream) releaseHeldMessages(ctx context.Context) {
+	p := s.tap.proxy
+	for unblocked := p.relayBarrier.getUnblockSignal(); unblocked != nil; unblocked = p.relayBarrier.getUnblockSignal() {
+		select {
+		case <-unblocked:
+		case <-ctx.Done():
+			return
+		}
+	}
+	if p.waitUntilUnblocked(ctx, nil) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		_, _ = s.destination.Write(s.held) // The next write of the stream reports a failure.
+		s.held = nil
+	}
 }
 
 func measureWholeMessages(data []byte) (totalLength int, hasKeepalive bool) {

@@ -41,14 +41,16 @@ func (r *runner) selectNodes(selectors []string) ([]*inventory.Node, error) {
 	return nodes, nil
 }
 
-func getScope(kind inventory.ConnectionKind) string {
+func isInScope(kind inventory.ConnectionKind, scope string) bool {
 	switch kind {
 	case inventory.KindRRDP, inventory.KindPublication, inventory.KindRaft:
-		return ScopeRepository
+		return scope == ScopeAll || scope == ScopeRepository
 	case inventory.KindRTR:
-		return ScopeCacheRouter
+		return scope != ScopeRepository
+	case inventory.KindRelay:
+		return scope == ScopeView
 	default:
-		return ScopeAll
+		return scope == ScopeAll
 	}
 }
 
@@ -59,8 +61,8 @@ func ListCutConnections(lab *inventory.Inventory, scope string, isolated ...*inv
 		isIsolated[node.ID] = true
 	}
 	var connections []inventory.Connection
-	for _, connection := range lab.Connections {
-		if isIsolated[connection.Source] != isIsolated[connection.Destination] && (scope == ScopeAll || scope == getScope(connection.Kind)) {
+	for _, connection := range lab.ListBlockableConnections() {
+		if isIsolated[connection.Source] != isIsolated[connection.Destination] && isInScope(connection.Kind, scope) {
 			connections = append(connections, connection)
 		}
 	}

@@ -69,6 +69,7 @@ func TestPartitionCutsOnlyCrossingConnectionsOfItsScope(t *testing.T) {
 	}}
 	for scope, expected := range map[string][]inventory.Connection{
 		ScopeRepository: lab.Connections[1:3], ScopeCacheRouter: lab.Connections[3:], ScopeAll: lab.Connections[1:],
+		ScopeView: lab.Connections[3:],
 	} {
 		actual := ListCutConnections(lab, scope, &inventory.Node{ID: "cache:1"}, &inventory.Node{ID: "replica:0"})
 		if !slices.Equal(actual, expected) {

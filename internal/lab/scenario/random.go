@@ -134,7 +134,7 @@ func (g *generator) drawFault(rollovers []Event) Event {
 	case TypePause:
 		event.Node = node.ID
 	case TypePartition:
-		event.Scope = drawElement(g, ScopeAll, ScopeRepository, ScopeCacheRouter)
+		event.Scope = drawElement(g, ScopeAll, ScopeRepository, ScopeView)
 		event.Isolated = []string{node.ID}
 		if event.Scope != ScopeAll || g.random.IntN(2) == 0 {
 			// Either addition has connections of every scope.

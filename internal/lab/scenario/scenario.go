@@ -48,7 +48,9 @@ var allPhases = []string{PhaseStarted, PhasePublicationAcknowledged, PhaseSignin
 const (
 	ScopeRepository  = "repository"
 	ScopeCacheRouter = "cache_router"
-	ScopeAll         = "all"
+	// ScopeView is ScopeCacheRouter and the relay.
+	ScopeView = "view"
+	ScopeAll  = "all"
 )
 
 // Values of Event.Disk.

@@ -76,7 +76,8 @@ func (e *Event) validateFields() error {
 		return cmp.Or(checkPresent("caches", len(e.Caches) > 0), checkPresent("max_age", e.MaxAge != 0), checkTime("max_age", e.MaxAge))
 	case TypePartition:
 		e.Scope = cmp.Or(e.Scope, ScopeAll)
-		return cmp.Or(checkPresent("isolated", len(e.Isolated) > 0), checkChoice("scope", e.Scope, ScopeRepository, ScopeCacheRouter, ScopeAll))
+		return cmp.Or(checkPresent("isolated", len(e.Isolated) > 0),
+			checkChoice("scope", e.Scope, ScopeRepository, ScopeCacheRouter, ScopeView, ScopeAll))
 	case TypeCrash, TypePause:
 		return cmp.Or(checkPresent("node", e.Node != ""), e.checkEarlierTime("backup_at", e.BackupAt),
 			checkChoice("disk", cmp.Or(e.Disk, DiskIntact), DiskIntact, DiskWiped, DiskRestored))

@@ -116,7 +116,7 @@ func newLabFaultCommand() *cobra.Command {
 	flags.StringVar(&event.Disk, "disk", "", "crash: intact (default), wiped or restored")
 	flags.Float64Var(&event.BackupAt, "backup-at", 0, "crash: `CYCLES` from now until the backup that --disk restored uses")
 	flags.StringSliceVar(&event.Isolated, "isolated", nil, "partition: the `NODES` on one side")
-	flags.StringVar(&event.Scope, "scope", "", "partition: repository, cache_router or all (default)")
+	flags.StringVar(&event.Scope, "scope", "", "partition: repository, cache_router, view or all (default)")
 	flags.StringSliceVar(&caches, "caches", nil, "cache_staleness: the caches' `ASNS`, or backup-INDEX")
 	flags.Float64Var(&event.MaxAge, "max-age", 0, "cache_staleness: the age in `CYCLES` at which a cache may refresh")
 	flags.StringVar(&event.Sender, "sender", "", "forged_update, replayed_update: the sending `ROUTER`")

@@ -20,7 +20,7 @@ import (
 
 // blockConnections cuts the connections of the nodes ids that have one of kinds.
 func blockConnections(t *testing.T, m *inventory.Inventory, ids []string, kinds ...inventory.ConnectionKind) {
-	connections := slices.DeleteFunc(slices.Clone(m.Connections), func(connection inventory.Connection) bool {
+	connections := slices.DeleteFunc(m.ListBlockableConnections(), func(connection inventory.Connection) bool {
 		isSelected := slices.Contains(ids, connection.Source) || slices.Contains(ids, connection.Destination)
 		return !isSelected || !slices.Contains(kinds, connection.Kind)
 	})
@@ -46,7 +46,7 @@ func (p browserPage) expectVerdict(expected string, arguments ...string) {
 func TestBrowserFlagsTheRoutersThatStillUseARevokedKey(t *testing.T) {
 	m, page := startLabAndBrowser(t)
 	oldSKI := getSigningSKI(t, m, "umea-1")
-	blockConnections(t, m, []string{"router:umea-1", "router:lulea-1"}, inventory.KindRTR, inventory.KindActivation)
+	blockConnections(t, m, []string{"router:umea-1", "router:lulea-1"}, inventory.KindRTR, inventory.KindRelay, inventory.KindActivation)
 	labtest.RunJSON(t, nil, "rollover", "start", "umea-1", "--emergency", "--reason", markupName, "--lab", m.Directory)
 	page.openDashboard("?ski="+oldSKI, "--lab", m.Directory)
 
@@ -155,7 +155,7 @@ func TestLookingGlassShowsWhatRouteShowPrintsAndTheTrueCause(t *testing.T) {
 	page.expectRouteShow(m, "abisko-1", "192.0.2.0/25", "origin invalid")
 	page.expectRouteShow(m, "kiruna-1", "192.0.2.0/25", "Not used: ")
 
-	blockConnections(t, m, []string{"router:abisko-1"}, inventory.KindRTR)
+	blockConnections(t, m, []string{"router:abisko-1"}, inventory.KindRTR, inventory.KindRelay)
 	labtest.RunJSON(t, nil, "rollover", "start", "kiruna-1", "--emergency", "--all-keys", "--lab", m.Directory)
 	page.expectRouteShow(m, "abisko-1", "192.0.2.0/24", "Fallback: this router asked kiruna-1")
 	page.runActions(chromedp.Click(chromedp.CSS(`#router-filters [data-key="fallback"]`)))

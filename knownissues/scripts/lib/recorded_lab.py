@@ -313,13 +313,20 @@ class Lab:
 
     def block_connections(self, matches):
         """Blocks the connections for which matches(source, destination, kind) holds. Returns the function that unblocks them."""
-        proxies = [c['listen'] for c in self.manifest['connections'] if matches(c['source'], c['destination'], c['kind'])]
+        connections = self.manifest['connections']
+        relays = [dict(c, kind='relay', listen=c['listen'] + '/relay') for c in connections if c['kind'] == 'bgp']
+        proxies = [c['listen'] for c in connections + relays if matches(c['source'], c['destination'], c['kind'])]
         name = os.urandom(4).hex()
         self.call_supervisor('connections/block', name=name, proxies=proxies)
         return lambda: self.call_supervisor('connections/unblock', name=name, proxies=proxies)
 
     def block_caches(self, *routers):
         return self.block_connections(lambda source, _, kind: kind == 'rtr' and source[7:] in routers)
+
+    def cut_off_routers(self, *routers):
+        """Blocks the routers' caches and the relay messages of their BGP sessions."""
+        return self.block_connections(
+            lambda source, destination, kind: kind in ('rtr', 'relay') and (source[7:] in routers or destination[7:] in routers))
 
     def get_status(self, router):
         return self.call_api('router:' + router, '/v1/status') or {}

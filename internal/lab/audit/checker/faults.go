@@ -19,6 +19,7 @@ const (
 
 	scopeRepository  = "repository"
 	scopeCacheRouter = "cache_router"
+	scopeView        = "view"
 	scopeAll         = "all"
 )
 
@@ -68,7 +69,7 @@ func (f *fault) stopsNode(id string) bool {
 func (f *fault) cutsConnection(a, b, scope string) bool {
 	switch f.Type {
 	case faultPartition:
-		return (f.Scope == scope || f.Scope == scopeAll) && f.includes[a] != f.includes[b]
+		return (f.Scope == scope || f.Scope == scopeAll || f.Scope == scopeView && scope == scopeCacheRouter) && f.includes[a] != f.includes[b]
 	case faultStaleness:
 		return scope == scopeRepository && f.includes[a]
 	}

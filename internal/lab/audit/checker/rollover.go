@@ -137,7 +137,7 @@ func (h *History) checkEmergencyDeadlines(findings *Findings, r *rollover, perio
 func (h *History) findCARecovery(asn uint32, start, end time.Time, allowed time.Duration) time.Time {
 	var electionTimes []time.Time
 	for _, f := range h.faults {
-		if f.Start.After(end) || f.Scope == scopeCacheRouter || !slices.ContainsFunc(f.Nodes, func(id string) bool {
+		if f.Start.After(end) || f.Scope == scopeCacheRouter || f.Scope == scopeView || !slices.ContainsFunc(f.Nodes, func(id string) bool {
 			node := h.inventory.FindNode(id)
 			return node != nil && (node.Role == identity.RoleRepo || node.Role == identity.RoleCA && node.ASN == asn)
 		}) {
