@@ -28,12 +28,10 @@ func (m *Machine) exposeUnknownKeys() {
 	for _, key := range m.Keys {
 		isDeliverable := key.State == api.KeyStandby || key.State == api.KeyActive && key.ActivatedAt.IsZero()
 		if isDeliverable && !key.historyKnown && !key.External {
-			key.markExposed()
+			key.enterState(api.KeyExposed)
 		}
 	}
 }
-
-func (k *Key) markExposed() { k.State, k.PrivateKey = api.KeyExposed, nil }
 
 // ObserveFailure records that a call to the router failed.
 func (m *Machine) ObserveFailure(now time.Time) {
@@ -116,13 +114,13 @@ func (m *Machine) reconcileHistory(status api.SigningKeyStatus) {
 	// A router that still has the key that the state expects has received no later one.
 	consistent := !status.DeliveredSKI.IsZero() && status.DeliveredSKI == m.DeliveredSKI || delivered != nil && delivered == active
 	// If the router has restarted too, both disks may be restored copies from before a delivery.
-	isSameProcess := m.RouterStartedAt.IsZero() || m.RouterStartedAt.Equal(status.StartedAt)
+	hasWitness := m.IsDiskCurrent || m.RouterStartedAt.IsZero() || m.RouterStartedAt.Equal(status.StartedAt)
 	for _, key := range m.Keys {
-		if consistent && (key == delivered || isSameProcess && !slices.Contains(status.History, key.SKI)) {
+		if consistent && (key == delivered || hasWitness && !slices.Contains(status.History, key.SKI)) {
 			key.historyKnown = true
 		}
 		if !key.isRevocationAcknowledged() && slices.Contains(status.SuspectedSKIs, key.SKI) {
-			key.HasUnknownCause = true
+			key.tightenRetirement(Retirement{Cause: RetirementSuspected})
 		}
 	}
 	m.IsNew = m.IsNew && (len(status.History) == 0 || len(status.History) == 1 && delivered != nil)
@@ -132,10 +130,12 @@ func (m *Machine) reconcileHistory(status api.SigningKeyStatus) {
 	}
 	// The router received this key from an earlier process, so it is the active one.
 	if active != nil && active.State == api.KeyActive {
-		active.markDraining()
-		active.HasUnknownCause = active.HasUnknownCause || findFirst(m.Rollovers, func(r *Rollover) bool {
+		active.enterState(api.KeyDraining)
+		if !slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool {
 			return r.loaded && r.isInPhase(api.PhaseQueued, api.PhasePublish, api.PhaseStage, api.PhaseSwitch)
-		}) == nil
+		}) {
+			active.tightenRetirement(Retirement{Cause: RetirementSuspected})
+		}
 	}
 	if r := m.findRolloverInPhase(api.PhasePublish, api.PhaseStage); r != nil && r.NewSKI == delivered.SKI {
 		// That process had begun the switch of r, which therefore needs no second key.
@@ -143,5 +143,6 @@ func (m *Machine) reconcileHistory(status api.SigningKeyStatus) {
 		r.RetiringSKIs = slices.DeleteFunc(r.RetiringSKIs, func(ski model.SKI) bool { return ski == delivered.SKI })
 		r.enterPhase(api.PhaseSwitch, r.StartedAt)
 	}
-	delivered.State, delivered.historyKnown = api.KeyActive, true
+	delivered.enterState(api.KeyActive)
+	delivered.historyKnown = true
 }

@@ -62,7 +62,7 @@ func (m *Machine) pauseDrains(now time.Time) {
 	for _, key := range m.Keys {
 		r := m.findDrainingRollover(key)
 		isScheduled := key.isRetired() && r != nil && !r.Emergency
-		isPaused := isScheduled && !key.HasUnknownCause && (key.isUsedUnderNewName || m.signsUntilSwitch(key))
+		isPaused := isScheduled && !key.mayBeCompromised() && (key.isUsedUnderNewName || m.signsUntilSwitch(key))
 		if isPaused == key.drain.isPaused {
 			continue
 		}
@@ -81,7 +81,7 @@ func (m *Machine) allowsDrainFallback(key *Key) bool {
 
 // needsEarlyRevocation reports whether key may be stolen, or is that of a removed router.
 func (m *Machine) needsEarlyRevocation(key *Key) bool {
-	return key.HasUnknownCause || m.Policy.Decommissioned && !key.isOfRenamedRouter
+	return key.Retirement.Cause == RetirementSuspected || m.Policy.Decommissioned && !key.isOfRenamedRouter
 }
 
 // generateWave returns the next api.Probe.Wave of key.
@@ -94,7 +94,7 @@ func (m *Machine) generateWave(key *Key) uint64 {
 
 func (m *Machine) needsDrainEvidence(key *Key, now time.Time) bool {
 	r := m.findDrainingRollover(key)
-	// The router's first answer can set key.HasUnknownCause, so it must precede a scheduled revocation.
+	// The router's first answer can tighten key.Retirement, so it must precede a scheduled revocation.
 	awaitsRouter := !m.contact.attempted && m.mayHoldKey()
 	return r != nil && (r.Emergency || !awaitsRouter && !key.drain.isPaused && !now.Before(key.drain.waitUntil))
 }
@@ -269,7 +269,7 @@ func (m *Machine) computeDrainDeadline(r *Rollover, key *Key) (time.Time, string
 func (m *Machine) computeDrainOverride(r *Rollover, key *Key) time.Time {
 	overrideAt := r.PhaseStartedAt.Add(m.Policy.Cycle.GateOverrideDelay())
 	// The key of a removed or faulty router, or one that may be stolen, must not stay valid until its expiry.
-	if r.Actor != ActorRecovery && !m.Policy.Decommissioned && !key.HasUnknownCause {
+	if r.Actor != ActorRecovery && !m.Policy.Decommissioned && !key.mayBeCompromised() {
 		overrideAt = clock.SelectLater(overrideAt, m.computeExpiryOverride(key))
 	}
 	return overrideAt

@@ -133,8 +133,8 @@ func (m *Machine) computeSwitchDeadline(r *Rollover) time.Time {
 	return r.PhaseStartedAt.Add(m.Policy.Cycle.EmergencyStallTimeout())
 }
 
-// computeEmergencyDrainDeadline returns when an emergency revokes keys that have not drained, and the api.Rollover.DrainResult.
-func (m *Machine) computeEmergencyDrainDeadline(r *Rollover) (time.Time, string) {
+// computeEmergencyDrainLimit returns the Retirement.Deadline that an emergency sets for its keys.
+func (m *Machine) computeEmergencyDrainLimit(r *Rollover) time.Time {
 	cycle := m.Policy.Cycle
 	switchStartedAt := r.StartedAt.Add(convertSeconds(r.StageSeconds))
 	if m.Policy.External {
@@ -146,8 +146,17 @@ func (m *Machine) computeEmergencyDrainDeadline(r *Rollover) (time.Time, string)
 	if switchStartedAt.Sub(r.StartedAt) <= 2*cycle.EmergencyStageTimeout() {
 		deadline = clock.SelectEarlier(deadline, r.StartedAt.Add(cycle.EmergencyStageTimeout()+cycle.EmergencyDrainTimeout()))
 	}
+	return deadline
+}
+
+// computeEmergencyDrainDeadline returns when an emergency revokes keys that have not drained, and the api.Rollover.DrainResult.
+func (m *Machine) computeEmergencyDrainDeadline(r *Rollover) (deadline time.Time, result string) {
+	for _, key := range m.listRetiringKeys(r) {
+		deadline = clock.SelectLater(deadline, key.Retirement.Deadline)
+	}
+	deadline = clock.SelectEarliestSet(deadline, m.computeEmergencyDrainLimit(r))
 	// Until the hold time has passed, a partitioned session can still recover or end. SilenceTimeout bounds an unknown one.
-	stallTimeout := max(cycle.EmergencyStallTimeout(), cmp.Or(r.evidence.HoldTime, m.Policy.SilenceTimeout))
+	stallTimeout := max(m.Policy.Cycle.EmergencyStallTimeout(), cmp.Or(r.evidence.HoldTime, m.Policy.SilenceTimeout))
 	if stalledAt := r.progressAt.Add(stallTimeout); !r.progressAt.IsZero() && stalledAt.Before(deadline) {
 		return stalledAt, api.DrainStalled
 	}

@@ -46,7 +46,8 @@ func (m *Machine) ConfirmSwitch(ski model.SKI, now time.Time) error {
 		return fmt.Errorf("it has no key %s", ski)
 	case key.State == api.KeyExposed && m.findSigningKey() == nil && !m.HasPendingSwitch():
 		// Neither the disk nor the record says which of the published keys is in use.
-		key.State, key.External = api.KeyActive, true
+		key.enterState(api.KeyActive)
+		key.External = true
 		m.recoverActivation(key, api.SigningKeyStatus{}, now)
 	case m.hasUnconfirmedSwitch(key):
 		// The key was retired or revoked while the router switched to it. The ledger takes no activation after a revocation.

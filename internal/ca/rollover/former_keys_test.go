@@ -53,7 +53,7 @@ func TestEmergencyKeepsTheKeyOfARouterThatAnswers(t *testing.T) {
 	h.startRequest(api.RolloverRequest{Emergency: true})
 	ReconcileFormerKeys([]*Machine{h.Machine, other.Machine}, h.now)
 	other.runSteps()
-	require.Equal(t, api.KeyActive, other.FindKey(other.router.SigningSKI).State)
+	require.EqualValues(t, api.KeyActive, other.FindKey(other.router.SigningSKI).State)
 	require.Empty(t, h.FormerSKIs)
 }
 

@@ -26,7 +26,7 @@ func TestPendingRevocationIsRecordedAfterTheFederations(t *testing.T) {
 		{}:          {Actor: "federation", Emergency: true}, // The CA's clock is behind.
 	} {
 		var machine Machine
-		key := &Key{}
+		key := &Key{State: api.KeyActive}
 		key.SKI = model.SKI{1}
 		key.markRevoked(cause, requestedAt)
 		machine.Keys = []*Key{key}
@@ -47,7 +47,7 @@ func TestRepeatedRequestAddsItsSuspicionToAPendingRevocation(t *testing.T) {
 	suspectedAt := now.Add(-3 * time.Hour)
 	for _, firstCause := range []Cause{{Actor: "ann", Emergency: true}, {Actor: ActorSchedule}} {
 		var machine Machine
-		key := &Key{}
+		key := &Key{State: api.KeyActive}
 		key.SKI = model.SKI{1}
 		key.markRevoked(firstCause, now.Add(-time.Minute))
 		machine.Keys = []*Key{key}

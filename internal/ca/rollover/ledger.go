@@ -299,7 +299,7 @@ func (k *Key) selectUnrecordedCause(revokedBy Cause, recorded ledger.Cause) ledg
 		if recorded == "" || recorded == ledger.CauseUnknown || recorded == ledger.CauseScheduled {
 			return ledger.CauseEmergency
 		}
-	case revokedBy.Emergency || k.HasUnknownCause:
+	case revokedBy.Emergency || k.mayBeCompromised():
 	case recorded == "" || recorded == ledger.CauseUnknown && !mayBeReadBack:
 		return ledger.CauseScheduled
 	}

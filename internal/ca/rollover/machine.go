@@ -47,6 +47,8 @@ type Policy struct {
 type Machine struct {
 	State
 	Policy Policy
+	// IsDiskCurrent means that the State given to NewMachine is not a restored copy, so it has every delivery of this host.
+	IsDiskCurrent bool
 
 	routerName string
 	generateID func() uint64
@@ -128,7 +130,7 @@ func (m *Machine) mayHoldKey() bool { return !m.Quarantined && !m.Policy.Decommi
 // drained before its revocation because an external router may already sign with it.
 func (m *Machine) AddStandby(material Material, now time.Time) {
 	if previous := m.findKeyInState(api.KeyStandby); previous != nil {
-		previous.markExposed()
+		previous.enterState(api.KeyExposed)
 	}
 	key := &Key{Material: material, State: api.KeyStandby, historyKnown: true}
 	m.Keys = append(m.Keys, key)
@@ -162,11 +164,11 @@ func (m *Machine) RequestRevocation(key *Key, cause Cause, now time.Time) {
 }
 
 func (k *Key) markRevoked(cause Cause, now time.Time) {
-	k.State = api.KeyRevoked
+	k.enterState(api.KeyRevoked)
 	k.RevokedBy = cause
 	k.RevocationRequestedAt = now
 	k.Position = model.Position{}
-	k.PrivateKey, k.Certificate = nil, nil
+	k.Certificate = nil
 }
 
 // AcknowledgeKey records that at position the repository holds the certificate of ski or,

@@ -109,7 +109,7 @@ func (m *Machine) advanceStage(r *Rollover, now time.Time) {
 			m.recordRolloverEvent(api.EventGateOverridden, r, standby.SKI, now)
 		}
 		m.retireKeys(r)
-		standby.State = api.KeyActive
+		standby.enterState(api.KeyActive)
 		standby.SwitchStartedAt = now
 		r.StageSeconds = now.Sub(r.StartedAt).Seconds()
 		r.enterPhase(api.PhaseSwitch, now)
@@ -139,7 +139,7 @@ func (m *Machine) abortSwitch(r *Rollover, now time.Time) bool {
 		return true
 	}
 	if key := m.findSwitchingKey(); key != nil && key.External {
-		key.State = api.KeyStandby // A recovery rollover offers it again.
+		key.enterState(api.KeyStandby) // A recovery rollover offers it again.
 	}
 	m.exposeUnknownKeys()
 	m.retireKeys(r)
@@ -154,15 +154,13 @@ func (m *Machine) retireKeys(r *Rollover) {
 	r.RetiringSKIs = nil
 	for _, key := range m.Keys {
 		if key.State == api.KeyActive {
-			key.markDraining()
+			key.enterState(api.KeyDraining)
 		}
 		if key.State != api.KeyStandby && !key.isRevocationAcknowledged() {
 			r.RetiringSKIs = append(r.RetiringSKIs, key.SKI)
 		}
 	}
 }
-
-func (k *Key) markDraining() { k.State, k.PrivateKey = api.KeyDraining, nil }
 
 // GetDelivery returns the key that the driver must deliver, or to which an external router must switch, or nil.
 func (m *Machine) GetDelivery() *Key {
@@ -244,6 +242,12 @@ func (k *Key) endUse(end time.Time) {
 }
 
 func (m *Machine) advanceDrain(r *Rollover, now time.Time) {
+	if r.Emergency {
+		terms := Retirement{RetirementEmergency, m.computeEmergencyDrainLimit(r)}
+		for _, key := range m.listRetiringKeys(r) {
+			key.tightenRetirement(terms)
+		}
+	}
 	if findFirst(m.listRetiringKeys(r), (*Key).isRetired) != nil {
 		deadline, result := m.computeEmergencyDrainDeadline(r)
 		if !r.Emergency || now.Before(deadline) {

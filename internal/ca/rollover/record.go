@@ -104,6 +104,9 @@ func (m *Machine) adoptRecord(record *State, now time.Time) {
 		if known == nil || !known.isRevocationAcknowledged() {
 			m.recordKeyEvent(api.EventKeyRecovered, key, now)
 		}
+		if known != nil {
+			key.tightenRetirement(known.Retirement)
+		}
 		if known != nil && known.RevokedBy.Emergency {
 			m.RevokeKey(key, known.RevokedBy, now)
 		}

@@ -19,6 +19,6 @@ func TestEmergencyRevokesAlthoughTheRepositoryRefusesItsNewKey(t *testing.T) {
 
 	h.ObservePublicationRefusal(h.now)
 	h.runSteps()
-	require.Equal(t, api.KeyRevoked, stolen.State)
+	require.EqualValues(t, api.KeyRevoked, stolen.State)
 	require.Equal(t, api.SwitchTimeout, h.GetRollover(id, h.now).SwitchResult)
 }

@@ -43,7 +43,7 @@ func (m *Machine) discardUnusableKeys(now time.Time) {
 		case remaining <= 0, key.State == api.KeyStandby && key.historyKnown && !key.External && remaining <= standbyExpiryMargin:
 			m.RevokeKey(key, Cause{Actor: ActorSchedule}, now)
 		case key.State == api.KeyStandby && (!m.matchesPolicy(key) || key.External && remaining <= standbyExpiryMargin):
-			key.markExposed()
+			key.enterState(api.KeyExposed)
 		case m.Quarantined:
 			// A read-back found the key after the quarantine had revoked the known ones.
 			m.RevokeKey(key, Cause{Actor: ActorRecovery, Emergency: true}, now)
@@ -83,7 +83,7 @@ func (m *Machine) startAutomaticRollover(now time.Time) bool {
 func (m *Machine) retireAllKeys(now time.Time) bool {
 	for _, key := range m.Keys {
 		if key.State == api.KeyActive || key.State == api.KeyStandby && m.Policy.Decommissioned {
-			key.markDraining()
+			key.enterState(api.KeyDraining)
 		}
 	}
 	if m.Policy.Decommissioned {

@@ -38,7 +38,7 @@ func TestDrainOfAKeyThatMayBeStolenAllowsTheFallback(t *testing.T) {
 	h := newHarness(t)
 	ski := h.router.SigningSKI
 	h.holdInPhase(api.PhaseDrain)
-	h.FindKey(ski).HasUnknownCause = true
+	h.FindKey(ski).tightenRetirement(Retirement{Cause: RetirementSuspected})
 	h.checkDrainAllowsFallback(ski, true)
 }
 
@@ -56,9 +56,12 @@ func TestWaveAllowsTheFallbackOnlyWhileTheKeyNeedsAnEarlyRevocation(t *testing.T
 	h := newHarness(t)
 	key := h.FindKey(h.router.SigningSKI)
 	h.holdInPhase(api.PhaseDrain)
-	for _, condition := range []*bool{&key.HasUnknownCause, &h.Policy.Decommissioned} {
+	causes := map[bool]RetirementCause{false: RetirementScheduled, true: RetirementSuspected}
+	for _, setCondition := range []func(bool){
+		func(isSet bool) { key.Retirement.Cause = causes[isSet] }, func(isSet bool) { h.Policy.Decommissioned = isSet },
+	} {
 		for _, expected := range []bool{false, true, false} {
-			*condition = expected
+			setCondition(expected)
 			h.ListGates(h.now)
 			require.Equal(t, expected, key.drain.probe.HasFallbackWave())
 		}

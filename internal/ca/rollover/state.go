@@ -71,7 +71,8 @@ type Key struct {
 	Material
 	// State is the desired state: a key is active before its delivery is attempted, and revoked
 	// before the repository has acknowledged that. DescribeKey gives the state to show.
-	State string `json:"state"`
+	State      KeyState   `json:"state"`
+	Retirement Retirement `json:"retirement,omitzero"`
 	// Position is where the repository acknowledged the certificate or, for a revoked key,
 	// the revocation. It is zero while that acknowledgement is outstanding.
 	Position       model.Position `json:"position,omitzero"`
@@ -86,8 +87,6 @@ type Key struct {
 	HasRevocationDecision bool `json:"has_revocation_decision,omitempty"`
 	// SwitchStartedAt is when the key was offered to the router. Its activation clears it.
 	SwitchStartedAt time.Time `json:"switch_started_at,omitzero"`
-	// HasUnknownCause means that an earlier process told the router of an emergency for the key, or replaced the key without a record.
-	HasUnknownCause bool `json:"has_unknown_cause,omitempty"`
 	api.KeyTimeline
 
 	// historyKnown means that this process created the key, or the router confirmed its history.
@@ -173,7 +172,7 @@ func (s *State) FindKey(ski model.SKI) *Key {
 	return findFirst(s.Keys, func(key *Key) bool { return key.SKI == ski })
 }
 
-func (s *State) findKeyInState(state string) *Key {
+func (s *State) findKeyInState(state KeyState) *Key {
 	return findFirst(s.Keys, func(key *Key) bool { return key.State == state })
 }
 

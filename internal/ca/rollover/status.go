@@ -10,7 +10,7 @@ import (
 
 // DescribeKey returns key as the API shows it, which claims only what the repository has acknowledged.
 func (m *Machine) DescribeKey(key *Key) api.Key {
-	state := key.State
+	state := string(key.State)
 	switch {
 	case state == api.KeyRevoked && !key.IsAcknowledged():
 		state = api.KeyRevoking
