@@ -17,3 +17,10 @@ only if the router is still the same process. Otherwise the standby is exposed a
 **Cost.** A router that restarts while its CA is down gets a new standby, so an emergency right afterwards stages for up to 0.1 cycle.
 The key status has the optional field `started_at`, and the state `router_started_at`. Routers and CA disks of earlier
 releases lack them and are trusted as before. A snapshot that includes the router's memory is not detected.
+
+**Later.** That cost was too high: after a power cut, or `lab down` and `lab up`, every standby was revoked (8 of 8 runs).
+The repository cannot witness a delivery during its own outage, and to it a power cut looks the same. Waiting for its acknowledgement
+before each delivery would stop emergencies in an outage. A mark of a clean stop does not survive a power cut.
+The CA now rewrites `undelivered.stamp` before each delivery and stores that file's change time, which a copy cannot keep, beside the list of
+undelivered keys. If the two agree, the state is not a restored file and the standby stays. A block-level snapshot keeps the change time, so it
+is recognized only if the repository has a later record. Test: `TestStandbyKeySurvivesARestartWithItsRouterUnlessTheDiskIsACopy`.

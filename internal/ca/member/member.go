@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +44,7 @@ const removedRouterRetention = 30 * day
 type member struct {
 	*ca.Node
 	file         *ca.StateFile[memberState]
+	stamp        undeliveredStamp
 	entries      *entryWriter
 	startedAt    time.Time
 	gates        *gateWatcher
@@ -172,8 +174,10 @@ func newMember(shared *ca.Node, loaded *ca.LoadedConfig) (*member, error) {
 	m.freeze = state.freezeState
 	m.configuredFreezeAt, m.isFreezePending = state.ConfiguredFreezeAt, state.IsFreezePending
 	m.cancelledRemovalIDs = state.CancelledRemovalIDs
+	m.stamp.path = filepath.Join(loaded.DataDirectory.String(), stampFileName)
+	m.stamp.restoreKeys(state.Undelivered)
 	for name, routerState := range state.Routers {
-		m.addRouter(name, *routerState)
+		m.addRouter(name, *routerState).machine.ConfirmUndeliveredKeys(m.stamp.keys.SKIs)
 	}
 	m.readLedger()
 	m.reconcileMachines(time.Now())
@@ -286,6 +290,7 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	m.assignRemovalIDs()
 	m.reconcileLedger()
 	state.ConfiguredFreezeAt, state.IsFreezePending = m.configuredFreezeAt, m.isFreezePending
+	state.Undelivered = m.stamp.updateKeys(m.listUndeliveredKeys())
 	record := m.updateRecord()
 	var logging sync.WaitGroup
 	logging.Go(func() { m.logEvents(events) })

@@ -49,6 +49,8 @@ type memberState struct {
 	ConfiguredFreezeAt time.Time `json:"configured_freeze_at,omitzero"`
 	// IsFreezePending means that this host has sent a freeze for its configuration, and not yet read it back. The record omits it.
 	IsFreezePending bool `json:"freeze_pending,omitempty"`
+	// Undelivered is not in the record.
+	Undelivered undeliveredKeys `json:"undelivered,omitzero"`
 	// ConfigEpoch is the latest epoch in which an active CA's files have changed the published ROAs or routers. Only the record has it.
 	ConfigEpoch uint64 `json:"config_epoch,omitempty"`
 	// CancelledRemovalIDs holds the IDs of the latest ledger.KindDecommissioned entries that a reload has undone.

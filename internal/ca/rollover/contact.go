@@ -33,6 +33,21 @@ func (m *Machine) exposeUnknownKeys() {
 	}
 }
 
+// FindUndeliveredKey returns the standby if this data directory is known never to have delivered it, or zero.
+func (m *Machine) FindUndeliveredKey() model.SKI {
+	if key := m.findKeyInState(api.KeyStandby); key != nil && (key.historyKnown || key.isUndelivered) {
+		return key.SKI
+	}
+	return model.SKI{}
+}
+
+// ConfirmUndeliveredKeys takes the last results of FindUndeliveredKey, which must not come from a restored copy of the disk.
+func (m *Machine) ConfirmUndeliveredKeys(skis []model.SKI) {
+	if key := m.findKeyInState(api.KeyStandby); key != nil {
+		key.isUndelivered = slices.Contains(skis, key.SKI)
+	}
+}
+
 // ObserveFailure records that a call to the router failed.
 func (m *Machine) ObserveFailure(now time.Time) {
 	m.contact.attempted = true
@@ -114,9 +129,9 @@ func (m *Machine) reconcileHistory(status api.SigningKeyStatus) {
 	// A router that still has the key that the state expects has received no later one.
 	consistent := !status.DeliveredSKI.IsZero() && status.DeliveredSKI == m.DeliveredSKI || delivered != nil && delivered == active
 	// If the router has restarted too, both disks may be restored copies from before a delivery.
-	hasWitness := m.IsDiskCurrent || m.RouterStartedAt.IsZero() || m.RouterStartedAt.Equal(status.StartedAt)
+	isSameProcess := m.RouterStartedAt.IsZero() || m.RouterStartedAt.Equal(status.StartedAt)
 	for _, key := range m.Keys {
-		if consistent && (key == delivered || hasWitness && !slices.Contains(status.History, key.SKI)) {
+		if consistent && (key == delivered || (isSameProcess || key.isUndelivered) && !slices.Contains(status.History, key.SKI)) {
 			key.historyKnown = true
 		}
 		if !key.isRevocationAcknowledged() && slices.Contains(status.SuspectedSKIs, key.SKI) {

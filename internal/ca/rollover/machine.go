@@ -47,8 +47,6 @@ type Policy struct {
 type Machine struct {
 	State
 	Policy Policy
-	// IsDiskCurrent means that the State given to NewMachine is not a restored copy, so it has every delivery of this host.
-	IsDiskCurrent bool
 
 	routerName string
 	generateID func() uint64

@@ -67,6 +67,7 @@ func (s *State) copyKeyForRecord(key *Key) *Key {
 	key = new(*key)
 	key.PrivateKey, key.PublicKey, key.Certificate = nil, nil, nil
 	key.historyKnown, key.isUsedUnderNewName, key.isOfRenamedRouter = false, false, false
+	key.isUndelivered = false
 	key.drain = drainGate{}
 	key.waitUntil = time.Time{}
 	return key

@@ -91,7 +91,9 @@ type Key struct {
 
 	// historyKnown means that this process created the key, or the router confirmed its history.
 	historyKnown bool
-	drain        drainGate
+	// isUndelivered means that no process of this data directory has offered the key to the router.
+	isUndelivered bool
+	drain         drainGate
 	// isUsedUnderNewName means that the router of another machine signs with the key until its pending switch.
 	isUsedUnderNewName bool
 	// isOfRenamedRouter means that the router of another machine has held the key.

@@ -1,0 +1,34 @@
+package ca_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+func TestStandbyKeySurvivesARestartWithItsRouterUnlessTheDiskIsACopy(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	restartWithRouter := func(stopMember func()) api.RolloverStatus {
+		stopMember()
+		f.fabric.runLocked(func() { f.fabric.routers["r1"].StartedAt = time.Now() })
+		f.member.startDaemon()
+		f.waitUntil("the CA has called the router", func() bool {
+			return f.postRequest(api.PathRolloverDryRun, api.RolloverRequest{Router: "r1"}, nil) == nil
+		})
+		f.waitUntilIdle()
+		return queryMember[[]api.RolloverStatus](f, api.PathRollovers)[0]
+	}
+	before := queryMember[[]api.RolloverStatus](f, api.PathRollovers)[0]
+	for range 3 {
+		restartWithRouter(f.member.stopDaemon)
+	}
+	require.Equal(t, before.StandbySKI, f.runRollover(api.RolloverRequest{}, api.PhaseDone).NewSKI)
+	f.waitUntilIdle()
+
+	before = queryMember[[]api.RolloverStatus](f, api.PathRollovers)[0]
+	restartWithRouter(func() { f.member.replaceDisk(f.member.copyStoppedDisk()) })
+	require.NotEqual(t, before.StandbySKI, f.runRollover(api.RolloverRequest{}, api.PhaseDone).NewSKI)
+}
