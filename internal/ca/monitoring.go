@@ -41,6 +41,7 @@ func (n *Node) watchExpiry(ctx context.Context) error {
 	defer ticker.Stop()
 	for {
 		SetErrorAlarm(n.Daemon.Alarms, alarmClockAhead, daemon.SeverityCritical, n.Publisher.CheckClock())
+		n.Daemon.Alarms.CheckClock(n.Repository.EstimateTime())
 		n.setExpiryAlarm(alarmManifestExpiring, "the published manifest", n.getManifestExpiry(), 4*reissueInterval)
 		n.setExpiryAlarm(alarmCertificateExpiring, "the CA certificate", n.GetIssuer().Certificate.NotAfter.Unix(), CertificateAlarmMargin)
 		select {

@@ -59,8 +59,9 @@ func Run(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
+	sessionLimit := node.Descriptors.Reserve(rtr.MaxSessionCount, 2) // One is for each of listen and tcp_listen.
 	server = rtr.NewServer(rtr.ServerOptions{
-		Cycle: cycle, SessionID: sessionID, FirstSerial: rand.Uint32(), Credentials: node.Credentials,
+		Cycle: cycle, SessionID: sessionID, FirstSerial: rand.Uint32(), Credentials: node.Credentials, SessionLimit: sessionLimit,
 		OnReport: forwarder.Submit, OnRefreshRequest: func() { reader.requestRead() }, Logger: node.Logger,
 	})
 	output := newPublisher(tal, server, node.Alarms, cycle)

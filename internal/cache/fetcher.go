@@ -146,6 +146,7 @@ func (f *fetcher) fetchAndPublish(ctx context.Context) error {
 		return err
 	}
 	f.publisher.alarms.CheckReplicaList(f.replicaCount, update.ReplicaCount)
+	f.publisher.alarms.CheckClock(time.Now().Add(update.ClockOffset).Round(0))
 	err = f.publisher.applyUpdate(update)
 	if result, _ := f.publisher.getResult(); f.refetch.shouldRefetch(result.Problems, time.Now(), f.cycle) {
 		f.repository.RequestSnapshot()

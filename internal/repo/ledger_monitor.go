@@ -137,7 +137,7 @@ func countEmergencies(state *ledger.State) int {
 // Collect implements prometheus.Collector.
 func (c ledgerCollector) Collect(metrics chan<- prometheus.Metric) {
 	state := &c.replica.view.Load().state.Ledger
-	now := time.Now()
+	now := c.replica.clock.GetTime()
 	revocationCount := len(state.GetNotices().Revoked)
 	for _, member := range state.ListMembers() {
 		revocationCount += len(member.Revocations) - len(member.RepeatedRevocationPositions)

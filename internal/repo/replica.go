@@ -62,6 +62,8 @@ type replica struct {
 	// servedNanoseconds is how long the replica has had a leader in the current epoch.
 	servedNanoseconds atomic.Int64
 	resumption        resumption
+	// clock gives every time that a replica records or compares with an object's dates.
+	clock clock.Agreement
 	// proposals maps a command's RequestID to the chan bool that receives whether it was applied.
 	proposals sync.Map
 

@@ -20,7 +20,7 @@ func (r *replica) readServable(request *http.Request) (*replicaView, error) {
 		return view, err
 	}
 	remaining := r.cycle.RepublicationPeriod() - r.resumption.observeAvailability(clock.Now(), r.cycle)
-	if remaining > 0 && r.resumption.hasExpiredOrigins(view.state, time.Now()) {
+	if remaining > 0 && r.resumption.hasExpiredOrigins(view.state, r.clock.GetTime()) {
 		return nil, httpapi.Errorf(http.StatusServiceUnavailable,
 			"manifests have expired during an outage; RRDP resumes once they are reissued, or in %s", remaining.Round(time.Second))
 	}

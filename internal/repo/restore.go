@@ -120,7 +120,7 @@ func (r *replica) restoreState(ctx context.Context, superseded *state) error {
 			if len(objects) == 0 || len(changes) == 0 {
 				return nil, nil
 			}
-			return publications.buildCommand(current, asn, changes, time.Now())
+			return publications.buildCommand(current, asn, changes, r.clock.GetTime())
 		})
 	}
 	var failures error
@@ -209,7 +209,7 @@ func restoreEntriesByMember(lost []ledger.Entry, commit func([]ledger.Entry) err
 func (r *replica) commitRestoredEntries(ctx context.Context, lost []ledger.Entry) error {
 	for entries := range slices.Chunk(lost, api.MaxLedgerAppendCount) {
 		err := r.commitRestored(ctx, func(current *state) (*command, error) {
-			admitted := current.Ledger.AdmitRestoredEntries(time.Now().Round(0).UTC(), entries)
+			admitted := current.Ledger.AdmitRestoredEntries(r.clock.GetTime().Round(0).UTC(), entries)
 			if len(admitted) == 0 {
 				return nil, nil
 			}

@@ -46,12 +46,13 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 		return r.transport.setReplicas(reloaded.Replicas)
 	})
 	err := process.Run(ctx, r.runLoop, r.transport.runSenders, r.monitorAlarms, r.followTrust, r.upgradeFormat,
-		r.monitorQuorum, r.runRestoration)
+		r.monitorQuorum, r.followClocks, r.runRestoration)
 	return errors.Join(err, r.storage.Close())
 }
 
 func (r *replica) registerRoutes(mux *httpapi.Mux) {
 	mux.IsShared = true
+	r.registerClockRoute(mux)
 	registerRRDPRoutes(mux, r)
 	registerWriteRoutes(mux, r)
 	httpapi.HandleQuery(mux, "GET "+api.PathRepoStatus, httpapi.AllowAnyNetwork(), r.serveStatus)

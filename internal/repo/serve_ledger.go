@@ -57,7 +57,7 @@ func (s *writeServer) appendEntries(request *http.Request, input api.LedgerAppen
 			return nil, err
 		}
 		var admitted *ledgerCommand
-		admitted, result.Refusals = current.admitSignedEntries(writer, issuers, input.Entries)
+		admitted, result.Refusals = current.admitSignedEntries(writer, s.replica.clock.GetTime(), issuers, input.Entries)
 		if admitted == nil {
 			return nil, nil
 		}
@@ -93,7 +93,9 @@ func (s *state) checkMayAppend(asn uint32) error {
 }
 
 // admitSignedEntries is admitEntries, but refuses a revocation that other nodes would not apply.
-func (s *state) admitSignedEntries(writer ledger.Writer, issuers issuerIndex, entries []ledger.Entry) (*ledgerCommand, []*ledger.Refusal) {
+func (s *state) admitSignedEntries(
+	writer ledger.Writer, now time.Time, issuers issuerIndex, entries []ledger.Entry,
+) (*ledgerCommand, []*ledger.Refusal) {
 	refusals := make([]*ledger.Refusal, len(entries))
 	var verified []ledger.Entry
 	for index, entry := range entries {
@@ -104,7 +106,7 @@ func (s *state) admitSignedEntries(writer ledger.Writer, issuers issuerIndex, en
 		entry.ASN = s.selectEntryASN(issuers, entry.Member, model.KeyID{ASN: entry.ASN, SKI: entry.SKI})
 		verified = append(verified, entry)
 	}
-	admitted, verifiedRefusals := s.admitEntries(writer, time.Now(), verified...)
+	admitted, verifiedRefusals := s.admitEntries(writer, now, verified...)
 	for index := range refusals {
 		if refusals[index] == nil {
 			refusals[index] = verifiedRefusals[0]
@@ -177,7 +179,7 @@ func (r *replica) readLedgerPage(request *http.Request, read api.LedgerRead) (pa
 	if err != nil {
 		return page, err
 	}
-	page = api.LedgerPage{Epoch: current.Position.Epoch, Position: current.Ledger.GetPosition(), Time: time.Now()}
+	page = api.LedgerPage{Epoch: current.Position.Epoch, Position: current.Ledger.GetPosition(), Time: r.clock.GetTime()}
 	page.Entries, page.Next = current.Ledger.ListEntries(read.Query, min(max(read.Limit, 0), api.MaxLedgerPageLength))
 	return page, nil
 }
@@ -209,7 +211,7 @@ func (r *replica) serveLedgerSummary(writer http.ResponseWriter, request *http.R
 		return err
 	}
 	var content bytes.Buffer
-	err = gob.NewEncoder(&content).Encode(current.Ledger.BuildSummary(query, time.Now()))
+	err = gob.NewEncoder(&content).Encode(current.Ledger.BuildSummary(query, r.clock.GetTime()))
 	if err == nil {
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
 		writeContent(writer, "application/octet-stream", content.Bytes())

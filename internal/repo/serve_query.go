@@ -120,7 +120,7 @@ func (s *writeServer) buildPublication(current *state, asn uint32, changes []pub
 	if hasUpload {
 		changes = owner.addUploadedChanges(changes)
 	}
-	proposal, err := s.validator.buildCommand(current, asn, changes, time.Now())
+	proposal, err := s.validator.buildCommand(current, asn, changes, s.replica.clock.GetTime())
 	if proposal == nil || err != nil {
 		return nil, err
 	}

@@ -64,7 +64,7 @@ func (s *writeServer) addTrust(request *http.Request, input api.Trust) (struct{}
 			change.Trust, err = current.buildTrustCommand(tlsUpdate, input.Successions)
 		}
 		if err == nil {
-			change.Ledger, err = current.admitTLSRevocations(writer, tlsUpdate)
+			change.Ledger, err = current.admitTLSRevocations(writer, s.replica.clock.GetTime(), tlsUpdate)
 		}
 		if err != nil {
 			return nil, httpapi.Errorf(http.StatusBadRequest, "%w", err)

@@ -107,8 +107,8 @@ func (r *replica) monitorAlarms(ctx context.Context) error {
 		}
 		view := r.view.Load()
 		if hasLeader(view) { // Otherwise the state may be old.
-			manifests.updateAlarm(r.process.Alarms, view.state, time.Now())
-			updateLedgerAlarms(r.process.Alarms, &view.state.Ledger, r.cycle, time.Now())
+			manifests.updateAlarm(r.process.Alarms, view.state, r.clock.GetTime())
+			updateLedgerAlarms(r.process.Alarms, &view.state.Ledger, r.cycle, r.clock.GetTime())
 		}
 		var failures []string
 		for _, id := range slices.Sorted(maps.Keys(r.transport.peers)) {

@@ -9,7 +9,7 @@ import (
 
 // admitTLSRevocations returns the command that records the revocations of writer's network in tlsUpdate, or nil if the
 // ledger has them all. Nodes enforce the CRLs themselves, so an entry that the ledger refuses delays no revocation.
-func (s *state) admitTLSRevocations(writer ledger.Writer, tlsUpdate []byte) (*ledgerCommand, error) {
+func (s *state) admitTLSRevocations(writer ledger.Writer, now time.Time, tlsUpdate []byte) (*ledgerCommand, error) {
 	revocations, err := identity.ListRevocations(tlsUpdate)
 	if err != nil || !s.hasLedger() {
 		return nil, err
@@ -30,7 +30,7 @@ func (s *state) admitTLSRevocations(writer ledger.Writer, tlsUpdate []byte) (*le
 		}
 		entries = append(entries, entry)
 	}
-	admitted, _ := s.admitEntries(writer, time.Now(), entries...)
+	admitted, _ := s.admitEntries(writer, now, entries...)
 	return admitted, nil
 }
 

@@ -116,7 +116,7 @@ func TestRetirementOfATLSRootEntersTheLedger(t *testing.T) {
 	expected := model.SKI(testutil.Must(x509.ParseCertificate(block.Bytes)).SubjectKeyId)
 	require.NoError(t, errors.Join(root.ReplaceRoot(), root.RetirePreviousRoot()))
 	current := &state{FormatVersion: maxFormatVersion}
-	admitted := testutil.Must(current.admitTLSRevocations(ledger.Writer{IsCA: true}, root.ExportTrustUpdate()))
+	admitted := testutil.Must(current.admitTLSRevocations(ledger.Writer{IsCA: true}, time.Now(), root.ExportTrustUpdate()))
 	require.Len(t, admitted.Entries, 1)
 	require.Equal(t, []any{ledger.KindRootRetired, expected}, []any{admitted.Entries[0].Kind, admitted.Entries[0].SKI})
 }

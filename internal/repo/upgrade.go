@@ -37,7 +37,7 @@ func (r *replica) upgradeFormat(ctx context.Context) error {
 		}
 		err := r.checkPeerFormats(ctx, maxFormatVersion, optional)
 		if err == nil {
-			_, err = r.commitCommand(ctx, buildUpgradeStep)
+			_, err = r.commitCommand(ctx, r.buildUpgradeStep)
 		}
 		if err != nil {
 			r.process.Alarms.Raise(alarmUpgradeIncomplete, daemon.SeverityWarning,
@@ -47,14 +47,14 @@ func (r *replica) upgradeFormat(ctx context.Context) error {
 	}
 }
 
-func buildUpgradeStep(current *state) (*command, error) {
+func (r *replica) buildUpgradeStep(current *state) (*command, error) {
 	switch {
 	case current.hasAuthorityLogs():
 		return nil, nil
 	case current.hasLedger():
 		return &command{StartsAuthorityLogs: true}, nil
 	}
-	return new(validator).buildLedgerStart(current, time.Now())
+	return new(validator).buildLedgerStart(current, r.clock.GetTime())
 }
 
 // buildLedgerStart returns the command that records the certified members and their published keys.

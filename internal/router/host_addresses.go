@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
@@ -28,6 +29,10 @@ func listHostAddresses() (hostAddresses, error) {
 	}
 	addresses := hostAddresses{}
 	for _, entry := range assigned {
+		// RFC 4862 section 5.4: an address is not assigned while duplicate address detection runs, or once that has failed.
+		if entry.Flags&unix.IFA_F_DADFAILED != 0 || entry.Flags&(unix.IFA_F_TENTATIVE|unix.IFA_F_OPTIMISTIC) == unix.IFA_F_TENTATIVE {
+			continue
+		}
 		address, _ := netip.AddrFromSlice(entry.IP)
 		addresses[uint32(entry.LinkIndex)] = append(addresses[uint32(entry.LinkIndex)], address.Unmap())
 	}

@@ -24,10 +24,18 @@ type kernel struct {
 	// monitor is nil if the kernel does not permit netlink, and writer is nil without kernel_table.
 	monitor *fib.Monitor
 	writer  *fib.Writer
+	// isForwardingPreserved means that the previous process's forwarding state has survived (RFC 4724 section 4.1).
+	isForwardingPreserved bool
 }
 
 // openKernel is called before the table has routes.
 func (r *router) openKernel() (err error) {
+	r.kernel.isForwardingPreserved = r.restarted
+	if r.restarted && r.config.KernelTable != 0 {
+		if r.kernel.isForwardingPreserved, err = fib.HasOwnRoutes(r.config.KernelTable); err != nil {
+			return fmt.Errorf("kernel_table: %w", err)
+		}
+	}
 	r.kernel.monitor, err = fib.OpenMonitor(r.config.KernelTable)
 	switch {
 	case err != nil && r.config.KernelTable != 0:

@@ -96,7 +96,8 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 		Markers: true, ExtendedMessage: true,
 		Features:        bgp.FeatureExportClass | fallbackFeatures | bgp.FeatureCompactResign,
 		GracefulRestart: true, Restarting: r.restarted && !isClosed(r.advertising), RestartTime: r.config.RestartTime.Duration(),
-		RestartFamilies: families, ForwardingPreserved: selectFamilies(r.restarted || p.sessions.Load().establishedCount > 0),
+		RestartFamilies:     families,
+		ForwardingPreserved: selectFamilies(r.kernel.isForwardingPreserved || p.sessions.Load().establishedCount > 0),
 	}
 	if !p.config.isRelayDisabled {
 		capabilities.Features |= bgp.FeatureRelay

@@ -18,7 +18,13 @@ const maxShortTransferBytes = 4096
 type linux struct{}
 
 func (linux) Dial(ctx context.Context, dialer *net.Dialer, address string) (Conn, error) {
-	connection, err := dialer.DialContext(ctx, "tcp", address)
+	var connection net.Conn
+	var err error
+	if name, port, isName := splitHostName(address); isName {
+		connection, err = dialName(ctx, dialer, name, port)
+	} else {
+		connection, err = dialer.DialContext(ctx, "tcp", address)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,10 @@ const (
 	defaultMultiplier = 3
 	// maxDatagramsPerStep keeps a flood from delaying transmission.
 	maxDatagramsPerStep = 512
+	// RFC 5880 section 6.8.16 asks for AdminDown during a detection time, so that a lost packet causes no failure. The packets
+	// are closer together here, because they must end before the next process starts its session.
+	adminDownCount    = 4
+	adminDownInterval = 30 * time.Millisecond
 )
 
 // endpoint connects a machine to its sockets and the clock, in the worker process.
@@ -48,8 +52,13 @@ func (e *endpoint) exchangePackets(reportChange func(event)) {
 			reportChange(event{State: e.machine.state})
 		}
 	}
-	e.machine.setState(StateAdminDown, diagnosticAdminDown)
-	e.sendDuePackets()
+	for index := range adminDownCount {
+		if index > 0 {
+			time.Sleep(adminDownInterval)
+		}
+		e.machine.setState(StateAdminDown, diagnosticAdminDown)
+		e.sendDuePackets()
+	}
 	e.sender.close()
 }
 

@@ -53,10 +53,9 @@ type routerClient struct {
 
 func (m *member) newRouterClient(settings ca.RouterConfig) *routerClient {
 	expected := identity.Identity{ASN: m.Settings.ASN, Role: identity.RoleRouter, Name: settings.Name}
-	return &routerClient{
-		Client:  httpapi.NewClient(m.Daemon.Credentials, func(server identity.Identity) bool { return server == expected }),
-		address: settings.Address,
-	}
+	client := httpapi.NewClient(m.Daemon.Credentials, func(server identity.Identity) bool { return server == expected })
+	client.GetTime = m.Repository.EstimateTime
+	return &routerClient{Client: client, address: settings.Address}
 }
 
 // runRouterCalls polls a Pathseal router, and delivers and stops its keys, until ctx ends.

@@ -76,6 +76,10 @@ func (d *Daemon) checkCredentialExpiry() {
 	revocation := d.Credentials.CheckOwnRevocation()
 	d.Alarms.Set(time.Until(expiry) < expiryWarningPeriod, "tls_certificate_expiring", SeverityWarning,
 		"TLS certificate expires at "+expiry.UTC().Format(time.RFC3339))
+	reloadError, validityError := d.Credentials.GetReloadError(), d.Credentials.CheckValidity()
+	d.Alarms.Set(reloadError != nil, "tls_files_refused", SeverityWarning,
+		fmt.Sprintf("the previous TLS credentials stay in use until the next start: %v", reloadError))
+	d.Alarms.Set(validityError != nil, "tls_certificate_invalid", SeverityCritical, fmt.Sprintf("peers refuse this node: %v", validityError))
 	d.Alarms.Set(revocation != nil, "tls_credentials_revoked", SeverityCritical,
 		fmt.Sprintf("this node needs new TLS credentials: %v", revocation))
 	d.Alarms.Set(revocation == nil && d.Credentials.IsRootReplaced(), "tls_root_replaced", SeverityWarning,

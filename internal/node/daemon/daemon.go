@@ -29,6 +29,8 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
+const maxMetricsConnectionCount = 256
+
 // Daemon is one running node. A role calls New, defers Close, registers its
 // routes and metrics, and calls Run.
 type Daemon struct {
@@ -40,6 +42,8 @@ type Daemon struct {
 	Mux *httpapi.Mux
 	// Credentials is nil if the configuration has no [tls] table.
 	Credentials *identity.Credentials
+	// Descriptors limits the connections of all listeners. A role reserves its share before Run.
+	Descriptors httpapi.DescriptorBudget
 
 	role            identity.Role
 	settings        Common
@@ -86,6 +90,9 @@ func New(role identity.Role, settings Common) (*Daemon, error) {
 	}
 	d.Alarms = NewAlarms(d.Logger)
 	d.Mux = httpapi.NewMux(d.Credentials)
+	if role == identity.RoleRouter { // A router reaches no replica, so its CA passes their time on.
+		d.Mux.OnCATime = d.Alarms.CheckClock
+	}
 	d.SetReady(false)
 	d.registerMetrics()
 	d.registerRoutes()
@@ -157,6 +164,7 @@ func (d *Daemon) reloadConfig() error {
 		d.Logger.Error("configuration not reloaded", "error", err)
 		return err
 	}
+	d.Alarms.Clear(alarmReloadRefused)
 	d.Logger.Info("configuration reloaded")
 	return nil
 }
@@ -193,7 +201,7 @@ func (d *Daemon) Run(ctx context.Context, tasks ...func(context.Context) error) 
 		select {
 		case <-trustChanged:
 		case <-reloadSignals:
-			_ = d.reloadConfig() // reloadConfig logs the error.
+			d.reloadOnSignal()
 		case <-time.After(d.getCredentialCheckInterval()):
 		case <-ctx.Done():
 		}
@@ -203,13 +211,19 @@ func (d *Daemon) Run(ctx context.Context, tasks ...func(context.Context) error) 
 }
 
 func (d *Daemon) startServers(ctx context.Context, group *errgroup.Group) error {
+	metricsConnectionCount := 0
+	if d.settings.MetricsListen != "" {
+		metricsConnectionCount = d.Descriptors.Reserve(maxMetricsConnectionCount, 1)
+	}
 	if d.settings.APIListen != "" {
 		listener, err := host.Listen(ctx, d.settings.APIListen)
 		if err != nil {
 			return fmt.Errorf("api_listen: %w", err)
 		}
 		tlsListener := tls.NewListener(listener, d.Credentials.NewServerConfig(false))
-		group.Go(func() error { return httpapi.Serve(ctx, tlsListener, d.Mux, d.Logger) })
+		group.Go(func() error {
+			return httpapi.ServeWithLimit(ctx, tlsListener, d.Mux, d.Logger, d.Descriptors.GetRemainder())
+		})
 	}
 	if d.settings.MetricsListen != "" {
 		listener, err := host.Listen(ctx, d.settings.MetricsListen)
@@ -218,7 +232,7 @@ func (d *Daemon) startServers(ctx context.Context, group *errgroup.Group) error 
 		}
 		mux := httpapi.NewMux(nil)
 		d.registerMonitoringRoutes(mux, httpapi.AllowPublic)
-		group.Go(func() error { return httpapi.Serve(ctx, listener, mux, d.Logger) })
+		group.Go(func() error { return httpapi.ServeWithLimit(ctx, listener, mux, d.Logger, metricsConnectionCount) })
 	}
 	return nil
 }

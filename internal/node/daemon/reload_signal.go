@@ -2,10 +2,32 @@ package daemon
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/httpapi"
 )
+
+const (
+	alarmReloadRefused = "reload_refused"
+	// reloadResultFileName holds, in the data directory, the reloadResult of the last SIGHUP.
+	reloadResultFileName = "reload-result.json"
+	reloadPollInterval   = 20 * time.Millisecond
+)
+
+type reloadResult struct {
+	Error string `json:"error,omitempty"`
+}
 
 type reloadSignalsKey struct{}
 
@@ -23,4 +45,48 @@ func QueueReloadSignals(parent context.Context) (ctx context.Context, stop func(
 func getReloadSignals(ctx context.Context) chan os.Signal {
 	signals, _ := ctx.Value(reloadSignalsKey{}).(chan os.Signal)
 	return signals
+}
+
+// reloadOnSignal gives the result to the sender of the signal, who may be SignalReload, and raises an alarm for any other.
+func (d *Daemon) reloadOnSignal() {
+	var result reloadResult
+	if err := d.reloadConfig(); err != nil {
+		result.Error = err.Error()
+		d.Alarms.Set(httpapi.GetStatus(err) != http.StatusNotImplemented, alarmReloadRefused, SeverityWarning,
+			"the previous configuration stays in use: "+err.Error())
+	}
+	content, _ := json.Marshal(result) // It holds only a string.
+	// A hung disk must not block the next reload.
+	go func() {
+		if err := durable.WriteFile(d.settings.getReloadResultPath(), content, 0o600); err != nil {
+			d.Logger.Warn("the result of the reload is not stored", "error", err)
+		}
+	}()
+}
+
+func (c Common) getReloadResultPath() string {
+	return filepath.Join(c.DataDirectory.String(), reloadResultFileName)
+}
+
+// SignalReload sends SIGHUP to the daemon that runs with settings as process pid, and returns the result of its reload.
+func SignalReload(ctx context.Context, settings Common, pid int) error {
+	path := settings.getReloadResultPath()
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for signal := syscall.SIGHUP; ; signal = 0 { // Signal 0 only tests that the process exists.
+		if err := syscall.Kill(pid, signal); err != nil {
+			return fmt.Errorf("process %d: %w", pid, err)
+		}
+		if !clock.Sleep(ctx, reloadPollInterval) {
+			return fmt.Errorf("process %d has not written the result of its reload to %s: %w", pid, path, ctx.Err())
+		}
+		var result reloadResult
+		if content, err := os.ReadFile(path); err != nil || json.Unmarshal(content, &result) != nil {
+			continue
+		} else if result.Error != "" {
+			return fmt.Errorf("the daemon refused the reload: %s", result.Error)
+		}
+		return nil
+	}
 }

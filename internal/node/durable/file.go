@@ -18,13 +18,17 @@ import (
 // WriteFile atomically replaces path with data. When it returns nil, the
 // content and the directory entry are on stable storage. After an error or a
 // crash, path holds either its previous content or data, never a mixture.
-// A file that root replaces keeps its owner.
+// A file that root replaces keeps its owner. A symbolic link stays, and its target is replaced.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
 	return WriteStream(path, bytes.NewReader(data), mode)
 }
 
 // WriteStream is WriteFile for content that is read from source.
 func WriteStream(path string, source io.Reader, mode fs.FileMode) error {
+	path, err := ResolveLink(path)
+	if err != nil {
+		return err
+	}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("write %s: not a regular file", path)
 	}

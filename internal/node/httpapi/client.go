@@ -32,6 +32,8 @@ const (
 type Client struct {
 	// HTTP is the underlying client, for protocols other than JSON.
 	HTTP *http.Client
+	// GetTime is optional, and gives each request a Date header.
+	GetTime func() time.Time
 }
 
 func dialServer(ctx context.Context, _, address string) (net.Conn, error) {
@@ -174,6 +176,9 @@ func (c *Client) Stream(ctx context.Context, method, url string, input any) (io.
 	}
 	if isJSON {
 		request.Header.Set("Content-Type", "application/json")
+	}
+	if c.GetTime != nil {
+		setDate(request.Header, c.GetTime())
 	}
 	response, err := c.HTTP.Do(request)
 	if err != nil {

@@ -2,13 +2,10 @@ package httpapi
 
 import (
 	"crypto/tls"
-	"math"
 	"net"
 	"net/http"
 	"slices"
 	"sync"
-
-	"golang.org/x/sys/unix"
 )
 
 // maxParallelHandshakes is how many anonymous connections an address may have without losing one before an older one of another address.
@@ -34,15 +31,6 @@ type connectionSet struct {
 type trackedConnection struct {
 	net.Conn
 	sequence uint64
-}
-
-// computeMaxConnectionCount leaves a quarter of the file descriptors for files and other connections.
-func computeMaxConnectionCount() int {
-	var limit unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
-		return math.MaxInt
-	}
-	return int(min(limit.Cur, math.MaxInt32)) / 4 * 3
 }
 
 func newConnectionLimiter(maxCount int) *connectionLimiter {

@@ -32,6 +32,10 @@ type Mux struct {
 	IsShared bool
 	// DescribeOwnRevocation is optional. It extends the refusal of a caller of the server's network once that network is revoked.
 	DescribeOwnRevocation func() string
+	// GetTime is optional, and replaces the local clock in each response's Date header.
+	GetTime func() time.Time
+	// OnCATime is optional. It receives the Date header of each authorized request by a CA.
+	OnCATime func(time.Time)
 
 	credentials *identity.Credentials
 	server      identity.Identity
@@ -56,6 +60,9 @@ func (m *Mux) Handle(pattern string, rule Rule, handler http.Handler) {
 			WriteError(writer, err)
 			return
 		}
+		if m.OnCATime != nil && GetCaller(request).Role == identity.RoleCA {
+			m.OnCATime(ParseDate(request.Header))
+		}
 		if m.IsShared && request.ContentLength != 0 {
 			release, err := m.requests.admitRequest(request, GetCaller(request))
 			if err != nil {
@@ -75,6 +82,11 @@ func (m *Mux) HandleFunc(pattern string, rule Rule, handler http.HandlerFunc) {
 
 // ServeHTTP implements http.Handler.
 func (m *Mux) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if m.GetTime != nil {
+		if now := m.GetTime(); time.Until(now).Abs() > time.Second { // The default is the time of the response, which can be later.
+			setDate(writer.Header(), now)
+		}
+	}
 	m.routes.ServeHTTP(writer, request)
 }
 
@@ -192,12 +204,17 @@ func limitBodyDuration(handler http.Handler) http.HandlerFunc {
 // Serve serves handler on listener (wrap it with tls.NewListener for TLS) until
 // ctx ends, which also cancels the requests in progress. It closes listener.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	return ServeWithLimit(ctx, listener, handler, logger, computeMaxConnectionCount())
+}
+
+// ServeWithLimit is Serve for a listener that has only maxConnectionCount of its process's DescriptorBudget.
+func ServeWithLimit(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger, maxConnectionCount int) error {
 	server := &http.Server{
 		Handler:           limitBodyDuration(handler),
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       serverIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ConnState:         newConnectionLimiter(computeMaxConnectionCount()).observeState,
+		ConnState:         newConnectionLimiter(maxConnectionCount).observeState,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}

@@ -31,7 +31,7 @@ const (
 
 // Credentials is a node's certificate, key and trusted root. It is safe for
 // concurrent use. Renewed files take effect within a second; files that are
-// incomplete, invalid or for another identity leave the previous ones in use.
+// incomplete, invalid, outside their validity or for another identity leave the previous ones in use.
 type Credentials struct {
 	files    Files
 	identity Identity
@@ -39,6 +39,8 @@ type Credentials struct {
 	mutex    sync.Mutex
 	current  *keyMaterial
 	loadedAt time.Time
+	// reloadError is why the files are not those in use.
+	reloadError error
 	// reloadDone is nil unless the files are being read. It closes when that ends, or after reloadTimeout.
 	reloadDone <-chan struct{}
 	// changed is closed and replaced when current changes.
@@ -147,10 +149,46 @@ func (c *Credentials) reloadFiles() {
 	defer c.mutex.Unlock()
 	c.reloadDone = nil
 	if err == nil && !reflect.DeepEqual(leaf, c.current.leaf) {
-		if material, err := parseKeyMaterial(leaf, c.current.update); err == nil && material.identity == c.identity {
-			c.setMaterial(material)
+		err = c.adoptLeaf(leaf)
+	}
+	c.reloadError = err
+}
+
+// adoptLeaf requires c.mutex.
+func (c *Credentials) adoptLeaf(leaf Leaf) error {
+	material, err := parseKeyMaterial(leaf, c.current.update)
+	if err != nil {
+		return err
+	}
+	if material.identity != c.identity {
+		return fmt.Errorf("the certificate is for %s, expected %s", material.identity, c.identity)
+	}
+	if err := checkValidity(material.chain); err != nil && checkValidity(c.current.chain) == nil {
+		return err
+	}
+	c.setMaterial(material)
+	return nil
+}
+
+// GetReloadError returns why changed files are not in use, or nil.
+func (c *Credentials) GetReloadError() error {
+	c.getMaterial()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.reloadError
+}
+
+// CheckValidity returns an error if a certificate of the holder's chain has expired or is not valid yet.
+func (c *Credentials) CheckValidity() error { return checkValidity(c.getMaterial().chain) }
+
+func checkValidity(chain []*x509.Certificate) error {
+	for _, certificate := range chain {
+		if now := time.Now(); now.Before(certificate.NotBefore) {
+			return fmt.Errorf("certificate %q is not valid before %s, and this host's clock is at %s", certificate.Subject.CommonName,
+				certificate.NotBefore.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 		}
 	}
+	return checkExpiry(chain)
 }
 
 // setMaterial requires c.mutex.

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -64,8 +66,14 @@ func checkCredentials(path string, role identity.Role, files identity.Files, che
 		return nil
 	}
 	credentials, err := daemon.LoadCredentials(role, files)
-	if err != nil || checkIdentity == nil {
+	if err != nil {
 		return err
+	}
+	if err := credentials.CheckValidity(); err != nil {
+		return config.NewFileError(files.CertFile.String(), err)
+	}
+	if checkIdentity == nil {
+		return nil
 	}
 	if err := checkIdentity(credentials.Identity()); err != nil {
 		return config.NewFileError(path, err)
@@ -87,7 +95,33 @@ func newConfigCommand() *cobra.Command {
 		&cobra.Command{Use: "check FILE", Short: "Check a configuration of any role and the files that it names", Args: cobra.ExactArgs(1),
 			RunE: checkConfig},
 		newFleetCommand("reload ROLE [NAME]", "Make running daemons of one role apply their configuration files", cobra.RangeArgs(1, 2),
-			reloadConfigs))
+			reloadConfigs),
+		newConfigApplyCommand())
+}
+
+func newConfigApplyCommand() *cobra.Command {
+	var pid int
+	var timeout time.Duration
+	command := &cobra.Command{Use: "apply FILE --pid PID", Short: "Reload a daemon on this host by a signal, and report the result",
+		Args: cobra.ExactArgs(1), RunE: func(command *cobra.Command, arguments []string) error {
+			if pid <= 0 {
+				return config.InputErrorf("--pid must be the process ID of the daemon that runs with %s", arguments[0])
+			}
+			var settings daemon.Common
+			if err := config.LoadSubset(arguments[0], &settings); err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			if err := daemon.SignalReload(ctx, settings, pid); err != nil {
+				return err
+			}
+			return printResult(command, map[string]any{"file": arguments[0], "reloaded": true},
+				func(output *textOutput) { output.addLine("Reloaded %s.", arguments[0]) })
+		}}
+	command.Flags().IntVar(&pid, "pid", 0, "process ID of the daemon")
+	command.Flags().DurationVar(&timeout, "timeout", 80*time.Second, "how long the daemon may take")
+	return command
 }
 
 func checkConfig(command *cobra.Command, arguments []string) error {

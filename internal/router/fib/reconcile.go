@@ -112,6 +112,15 @@ func (w *Writer) dumpOnDemand(ctx context.Context, chunks chan<- dumpChunk) {
 	}
 }
 
+// HasOwnRoutes reports whether the kernel's table still has routes of an earlier process.
+func HasOwnRoutes(table uint32) (hasRoutes bool, err error) {
+	err = dumpOwnRoutes(table, func([]kernelRoute) bool {
+		hasRoutes = true
+		return false
+	})
+	return hasRoutes, err
+}
+
 // dumpOwnRoutes calls visit with the routes that have table and Metric, until it returns false.
 func dumpOwnRoutes(table uint32, visit func([]kernelRoute) bool) error {
 	var routes []kernelRoute

@@ -98,6 +98,22 @@ func (t *Table) Equal(other *Table) bool {
 	return t == other || slices.Equal(t.ipv4.entries, other.ipv4.entries) && slices.Equal(t.ipv6.entries, other.ipv6.entries)
 }
 
+// IterateDescending yields the IPv4 payloads and then the IPv6 ones, each from the highest address to the lowest.
+func (t *Table) IterateDescending() iter.Seq[Payload] {
+	return func(yield func(Payload) bool) {
+		_ = yieldDescending(t.ipv4.entries, yield) && yieldDescending(t.ipv6.entries, yield)
+	}
+}
+
+func yieldDescending[A addressWords](entries []entry[A], yield func(Payload) bool) bool {
+	for _, entry := range slices.Backward(entries) {
+		if !yield(entry.toPayload()) {
+			return false
+		}
+	}
+	return true
+}
+
 // IterateChanges yields the changes that turn before into after.
 func IterateChanges(before, after *Table) iter.Seq[Change] {
 	return func(yield func(Change) bool) {

@@ -47,6 +47,8 @@ type Update struct {
 	Notices *ledger.Notices
 	// ReplicaCount is the number of the repository's replicas, or 0 if the replica has not stated it.
 	ReplicaCount int
+	// ClockOffset is the repository's time minus the local time, to a few seconds.
+	ClockOffset time.Duration
 
 	historyHash string
 }
@@ -185,6 +187,9 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(trailer)
 		return nil, httpapi.Errorf(response.StatusCode, "HTTP %d: %s", response.StatusCode, text)
+	}
+	if date := httpapi.ParseDate(response.Header); !date.IsZero() {
+		update.ClockOffset = time.Until(date)
 	}
 	update.Attestation, err = c.verifyAttestation(response.Header.Get(HeaderAttestation))
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
@@ -25,8 +27,8 @@ import (
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
-// maxSessionCount bounds the sessions of one listener.
-const maxSessionCount = 8192
+// MaxSessionCount bounds the sessions of one listener.
+const MaxSessionCount = 8192
 
 // ServerOptions configures a Server.
 type ServerOptions struct {
@@ -34,6 +36,8 @@ type ServerOptions struct {
 	// SessionID must differ from that of the previous server at the same address.
 	SessionID   uint16
 	FirstSerial uint32
+	// SessionLimit replaces MaxSessionCount unless it is 0.
+	SessionLimit int
 	// Credentials are required by ServeTLS.
 	Credentials *identity.Credentials
 	// OnReport receives each authorized report, and OnRefreshRequest each refresh request.
@@ -47,7 +51,9 @@ type ServerOptions struct {
 type Server struct {
 	options ServerOptions
 	current atomic.Pointer[snapshot]
-	probes  atomic.Pointer[[]api.Probe]
+	// connectionLog limits the lines about failed connections, which any client can cause.
+	connectionLog rate.Sometimes
+	probes        atomic.Pointer[[]api.Probe]
 	// revocations is nil before the first SetRevocations.
 	revocations atomic.Pointer[revocation.Log]
 
@@ -59,6 +65,7 @@ type Server struct {
 func NewServer(options ServerOptions) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	server := &Server{options: options, sessions: map[*serverSession]struct{}{}}
+	server.connectionLog = rate.Sometimes{First: 10, Interval: 10 * time.Second}
 	server.probes.Store(new([]api.Probe))
 	return server
 }
@@ -147,7 +154,7 @@ func (s *Server) ServeTLS(ctx context.Context, listener net.Listener) error {
 
 func (s *Server) acceptConnections(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
 	var group errgroup.Group
-	group.SetLimit(maxSessionCount)
+	group.SetLimit(cmp.Or(s.options.SessionLimit, MaxSessionCount))
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	for {
 		socket, err := listener.Accept()
@@ -158,9 +165,16 @@ func (s *Server) acceptConnections(ctx context.Context, listener net.Listener, t
 			s.options.Logger.Warn("accepting an RTR connection failed", "error", err)
 			clock.Sleep(ctx, time.Second)
 		case !group.TryGo(func() error { s.serveConnection(ctx, socket, tlsConfig); return nil }):
+			s.logFailure(slog.LevelWarn, "RTR connection refused", socket, errors.New("the listener has its maximum of sessions"))
 			_ = socket.Close()
 		}
 	}
+}
+
+func (s *Server) logFailure(level slog.Level, message string, socket net.Conn, err error) {
+	s.connectionLog.Do(func() {
+		s.options.Logger.Log(context.Background(), level, message, "address", socket.RemoteAddr().String(), "error", err)
+	})
 }
 
 func (s *Server) serveConnection(ctx context.Context, socket net.Conn, tlsConfig *tls.Config) {
@@ -175,7 +189,9 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, tlsConfig
 	}
 	transport, err := openStream(ctx, connection, s.options.Credentials, computeTimeout(s.options.Cycle))
 	if err != nil {
-		s.options.Logger.Info("RTR handshake failed", "address", socket.RemoteAddr().String(), "error", err)
+		if !errors.Is(err, io.EOF) { // A load balancer's check only connects.
+			s.logFailure(slog.LevelInfo, "RTR handshake failed", socket, err)
+		}
 		return
 	}
 	transport.isServer = true
@@ -193,6 +209,6 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, tlsConfig
 	s.mutex.Unlock()
 	if _, ok := errors.AsType[*Error](err); ok {
 		_ = session.sendErrorReport(session.version, err) // The session ends in either case.
-		s.options.Logger.Warn("RTR session failed", "address", socket.RemoteAddr().String(), "error", err)
+		s.logFailure(slog.LevelWarn, "RTR session failed", socket, err)
 	}
 }

@@ -151,12 +151,13 @@ func (s *serverSession) answerQuery(query pdu) error {
 	if query.getType() == typeResetQuery {
 		return s.sendResponse(current, responseChanges{
 			keys:        sortedset.Diff(nil, current.Keys, compareKeys),
-			roas:        roa.IterateChanges(&roa.Table{}, current.ROAs),
+			roas:        iterateAnnouncements(current.ROAs),
 			retiredKeys: sortedset.Diff(nil, current.RetiredKeys, compareRetiredKeys),
 		})
 	}
 	if query.getField() == s.getSessionID() {
 		if changes, ok := current.computeDelta(query.getSerial(), s.extended); ok {
+			slices.SortFunc(changes.roas, comparePrefixChanges)
 			return s.sendResponse(current, responseChanges{
 				keys: slices.Values(changes.keys), roas: slices.Values(changes.roas), retiredKeys: slices.Values(changes.retiredKeys),
 			})
@@ -214,6 +215,9 @@ func (s *serverSession) sendResponse(current *snapshot, changes responseChanges)
 }
 
 func (s *serverSession) sendKeys(output *encoder, keys iter.Seq[keyChange]) error {
+	if !s.extended { // An extended session applies a response as a whole, and its order keeps equal expiries together.
+		keys = slices.Values(slices.SortedFunc(keys, compareKeyChanges))
+	}
 	var expiry time.Time
 	for change := range keys {
 		if s.extended && !change.Item.ExpiresAt.Equal(expiry) {
