@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/pace"
 	"pathseal.example/pathseal/internal/base/retry"
@@ -146,12 +147,12 @@ func (c *Client) runSession(ctx context.Context, version uint8) error {
 	defer group.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	socket, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", c.options.Address)
+	socket, err := host.Dial(ctx, &net.Dialer{Timeout: timeout}, c.options.Address)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	connection := socket
+	connection := net.Conn(socket)
 	if !c.options.PlainTCP {
 		tlsConfig := credentials.NewClientConfig(func(server identity.Identity) bool {
 			return server.Role == identity.RoleCache && (server.IsFederation() || server.ASN == credentials.Identity().ASN)
