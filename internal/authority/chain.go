@@ -9,7 +9,9 @@ const (
 	// maxHashCount is the number of revisions within which a Chain recognizes a fork, and of replays that it remembers.
 	maxHashCount = 4096
 	// maxForkedBytes limits Chain.Forked.
-	maxForkedBytes = 2 * MaxCommitBytes
+	maxForkedBytes = MaxCommitBytes * 3 / 2
+	// minCheckpointInterval is in bytes of commits.
+	minCheckpointInterval = 64 << 10
 )
 
 // Link is an encoded commit, with the fields that place it in a log.
@@ -179,4 +181,35 @@ func (c Chain) PlanMerge(sequence []Link, isHeadRecovered bool) (merge Merge, er
 func (c Chain) ApplyMerge(merge Merge) Chain {
 	c.Forked = slices.Concat(c.Forked, merge.Forked)
 	return c.Append(merge.Appended...)
+}
+
+// ListContents returns the contents of the first links that fit into maxBytes, but at least one.
+func ListContents(links []Link, maxBytes int) (contents [][]byte) {
+	for _, link := range links {
+		if maxBytes -= len(link.Content); maxBytes < 0 && len(contents) > 0 {
+			break
+		}
+		contents = append(contents, link.Content)
+	}
+	return contents
+}
+
+// CountBytes returns the size of the retained and the forked commits.
+func (c Chain) CountBytes() (byteCount int) {
+	for _, link := range c.Links {
+		byteCount += len(link.Content)
+	}
+	for _, forked := range c.Forked {
+		byteCount += len(forked.Content)
+	}
+	return byteCount
+}
+
+// NeedsCheckpoint reports whether the commits since the latest checkpoint have outgrown it.
+func (c Chain) NeedsCheckpoint() bool {
+	if len(c.Links) == 0 {
+		return false
+	}
+	index := c.findLatestCheckpoint()
+	return Chain{Links: c.Links[index+1:]}.CountBytes() > max(minCheckpointInterval, len(c.Links[index].Content))
 }

@@ -67,6 +67,12 @@ var rulesByKind = map[Kind]struct {
 	KindRootRetired:            {authorityFederation, fieldSKI},
 }
 
+// IsAppendable reports whether a CA or an operator can append an entry of kind k.
+func (k Kind) IsAppendable() bool {
+	_, isKnown := rulesByKind[k]
+	return isKnown
+}
+
 // ValidateReason checks a text for Entry.Reason.
 func ValidateReason(reason string) error {
 	if !isPrintable(reason, MaxReasonBytes) {

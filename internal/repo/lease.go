@@ -97,6 +97,9 @@ func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) 
 		if err == nil {
 			err = checkLeaseProof(current, asn, current.addRolloverKeys(asn, issuers[asn]), input)
 		}
+		if err == nil && !input.ReadsLogs && current.hasCurrentLog(asn) {
+			err = httpapi.Errorf(http.StatusForbidden, "AS%d keeps its state in a log, which this CA's release cannot read; upgrade it", asn)
+		}
 		response.CertificatesHash = publication.HashCertificates(listRawCertificates(issuers[asn]), current.listRemovals(issuers)[asn])
 		response.TrustHash = current.Trust.formatHash()
 		stored := current.getPublisher(asn).Lease
@@ -143,10 +146,17 @@ func (r *replica) commitLeased(request *http.Request, buildCommand func(*state) 
 	})
 }
 
-func (s *writeServer) putRecord(request *http.Request, record api.MemberRecord) (struct{}, error) {
+func checkRecordSize(record api.MemberRecord) error {
 	if len(record.Content) > publication.MaxRecordBytes {
-		return struct{}{}, httpapi.Errorf(http.StatusRequestEntityTooLarge, "record has %d bytes; the limit is %d",
+		return httpapi.Errorf(http.StatusRequestEntityTooLarge, "record has %d bytes; the limit is %d",
 			len(record.Content), publication.MaxRecordBytes)
+	}
+	return nil
+}
+
+func (s *writeServer) putRecord(request *http.Request, record api.MemberRecord) (struct{}, error) {
+	if err := checkRecordSize(record); err != nil {
+		return struct{}{}, err
 	}
 	asn := httpapi.GetCaller(request).ASN
 	_, err := s.replica.commitLeased(request, func(current *state) (*command, error) {

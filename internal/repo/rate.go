@@ -33,10 +33,50 @@ const (
 	classReplacement writeClass = "certificate replacement"
 	classLease       writeClass = "lease"
 	classLedger      writeClass = "ledger"
+	classPush        writeClass = "lost commit"
 	classState       writeClass = "roster and record"
 )
 
+// maxUnlimitedBytes bounds the commit and the record that a revocation may carry without a rate limit.
+const maxUnlimitedBytes = 256 << 10
+
 func (c *command) classifyWrite() writeClass {
+	class := c.classifyChange()
+	if c.ASN == 0 || c.Log == nil {
+		return class
+	}
+	byteCount := 0
+	for _, content := range c.Log.listContents() {
+		byteCount += len(*content)
+	}
+	if c.Record != nil {
+		byteCount += len(c.Record.Content)
+	}
+	switch {
+	case c.Log.IsPush:
+		return classPush
+	case !c.Log.StagedHash.IsZero():
+		return classROA
+	case class != classROA && c.Ledger.isRestricting():
+		class = classUnlimited
+	}
+	if class == classUnlimited && byteCount > maxUnlimitedBytes {
+		return classReplacement
+	}
+	return class
+}
+
+// continuesUpload reports whether an earlier command has passed the rate limit for c.
+func (c *command) continuesUpload() bool {
+	return c.Log != nil && (c.Log.PieceIndex > 0 || len(c.Log.StagedLengths) > 0)
+}
+
+// isRestricting reports whether c, which may be nil, belongs to a revocation. The ledger's quota bounds those.
+func (c *ledgerCommand) isRestricting() bool {
+	return c != nil && slices.ContainsFunc(c.Entries, func(entry ledger.Entry) bool { return entry.Kind.IsRestricting() })
+}
+
+func (c *command) classifyChange() writeClass {
 	switch {
 	case c.ASN == 0:
 		return classUnlimited
@@ -45,8 +85,7 @@ func (c *command) classifyWrite() writeClass {
 	case c.Upload != nil || c.Publication != nil && c.Publication.UploadVersion != 0:
 		return classROA
 	case c.Publication == nil && c.Ledger != nil:
-		// The ledger's quota bounds the revocations.
-		if slices.ContainsFunc(c.Ledger.Entries, func(entry ledger.Entry) bool { return entry.Kind.IsRestricting() }) {
+		if c.Ledger.isRestricting() {
 			return classUnlimited
 		}
 		return classLedger

@@ -93,7 +93,7 @@ func (r *replica) commitCommand(ctx context.Context, buildCommand func(*state) (
 			return nil, err
 		}
 		proposal, err := buildCommand(view.state)
-		if proposal != nil && err == nil {
+		if proposal != nil && err == nil && !proposal.continuesUpload() {
 			err = r.rates.checkRate(proposal.ASN, proposal.classifyWrite(), time.Now())
 		}
 		if err != nil && mayBeApplied { // A refusal would claim that nothing was applied.

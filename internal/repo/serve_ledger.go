@@ -18,7 +18,6 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
-	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
 // maxLedgerQueryBytes limits the JSON of a ledger.SummaryQuery.
@@ -61,7 +60,11 @@ func (s *writeServer) appendEntries(request *http.Request, input api.LedgerAppen
 		if admitted == nil {
 			return nil, nil
 		}
-		return &command{ASN: writer.Member, Lease: current.getPublisher(writer.Member).Lease.ID, Ledger: admitted}, nil
+		proposal := &command{ASN: writer.Member, Lease: current.getPublisher(writer.Member).Lease.ID, Ledger: admitted}
+		if !writer.IsCA {
+			err = current.addOperatorCommit(proposal, writer.Identity, s.replica.clock.GetTime())
+		}
+		return proposal, err
 	}
 	var committed *state
 	if writer.IsCA {
@@ -186,7 +189,7 @@ func (r *replica) readLedgerPage(request *http.Request, read api.LedgerRead) (pa
 
 // waitForEntry returns early on a replica that has lost its quorum, so that the client moves to another.
 func (r *replica) waitForEntry(ctx context.Context, read api.LedgerRead) {
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(min(read.WaitSeconds, rrdp.MaxWait.Seconds())*float64(time.Second)))
+	ctx, cancel := limitLongPoll(ctx, read.WaitSeconds)
 	defer cancel()
 	_, _ = r.waitForView(ctx, func(view *replicaView) bool { // A timeout is a normal result.
 		entries, next := view.state.Ledger.ListEntries(read.Query, 1)

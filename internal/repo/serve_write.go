@@ -72,6 +72,7 @@ func registerWriteRoutes(mux *httpapi.Mux, r *replica) {
 	httpapi.HandleJSON(mux, "POST "+api.PathRepoReplace, httpapi.AllowFederation(identity.RoleOperator), server.replaceReplica)
 	server.registerTrustRoutes(mux)
 	server.registerLedgerRoutes(mux)
+	server.registerLogRoutes(mux)
 	r.reports.ListASNs = server.listMemberASNs
 	r.process.AddCounter("pathseal_repo_queries_accepted_total", "Publication queries that succeeded.",
 		func() float64 { return float64(server.acceptedCount.Load()) })

@@ -54,6 +54,7 @@ type publisher struct {
 	Membership membership
 	Lease      leaseState
 	Record     api.MemberRecord
+	Log        logState
 	// UploadVersion increases with each batch of an Upload.
 	Upload        api.Upload
 	UploadVersion uint64
@@ -78,7 +79,8 @@ type command struct {
 	Lease api.LeaseID
 	// Ledger is applied together with the rest of the command.
 	Ledger *ledgerCommand
-	// At most one of the following is set.
+	// Log may come with a Publication, a Roster and a Record. Otherwise at most one of the following is set.
+	Log         *logCommand
 	Publication *publicationCommand
 	Roster      *api.RouterList
 	Replacement *api.ReplicaReplacement
@@ -130,6 +132,8 @@ func (s *state) applyChange(command *command) *state {
 		next.FormatVersion = version
 	}
 	switch {
+	case command.Log != nil:
+		return s.applyLogCommand(command)
 	case command.StartsAuthorityLogs:
 		return &next
 	case command.EndsRepublication:

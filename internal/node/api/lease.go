@@ -80,6 +80,8 @@ type LeaseRequest struct {
 	Previous LeaseID `json:"previous,omitzero"`
 	// ReplacedVersion, if it is the lease's current Version, takes the lease from its holder.
 	ReplacedVersion uint64 `json:"replaced_version,omitempty"`
+	// ReadsLogs is false for a CA of v0.3.0, which gets no lease once its network has a log.
+	ReadsLogs bool `json:"reads_logs,omitempty"`
 }
 
 // EncodeProofInput returns the message that Proof signs.

@@ -89,6 +89,7 @@ func (c *Client) WatchConflicts() <-chan struct{} { return c.conflicts }
 
 // RequestLease acquires or renews the lease of the caller's network.
 func (c *Client) RequestLease(ctx context.Context, request api.LeaseRequest) (api.LeaseResponse, error) {
+	request.ReadsLogs = true
 	response, err := callJSON[api.LeaseResponse](ctx, c, http.MethodPost, api.PathLease, request)
 	return response, httpapi.ExplainMissingPath(err)
 }

@@ -1,0 +1,322 @@
+package logclient
+
+import (
+	"cmp"
+	"context"
+	"crypto"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/retry"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+const maxPollWait = 20 * time.Second
+
+// ErrLedgerChanged refuses a Change whose LedgerPosition is outdated.
+var ErrLedgerChanged = errors.New("the ledger has a later entry about this authority")
+
+// Options configures a Log.
+type Options[State any] struct {
+	ID         authority.ID
+	Fold       authority.Fold[State]
+	Repository Repository
+	Cycle      model.Cycle
+	// Directory, which must exist, holds the copy and the outbox. Only Run writes the copy. With "" nothing is kept on disk.
+	Directory string
+	// GetSigner returns the authority's current certified key. It is nil for a reader.
+	GetSigner func() crypto.Signer
+	// IsTrustedKey reports whether a key may have signed the last signed commit, whose hash covers the earlier ones.
+	IsTrustedKey func(model.SKI) bool
+	// HasLease, if it is set and holds, makes Run write checkpoints, and sign the head again after a change of the key.
+	HasLease func() bool
+	// Logger and ObserveSave, which receives the result of each write of the copy, are optional.
+	Logger      *slog.Logger
+	ObserveSave func(error)
+}
+
+// View is an authority's state at one revision. It is immutable.
+type View[State any] struct {
+	// State is the zero State while Revision is 0, which means that the log has not been seeded.
+	State    State
+	Revision uint64
+	// IsRead means that the repository has answered this process. Otherwise the view is the copy on disk.
+	IsRead bool
+	// Epoch and RepositoryTime are those of the last read.
+	Epoch          uint64
+	RepositoryTime time.Time
+}
+
+// Change is applied as one Raft entry, or not at all.
+type Change[State any] struct {
+	Events []authority.Event
+	// Seed is the state before Events. It starts a log, and is required exactly if View.Revision is 0.
+	Seed *State
+	// LedgerPosition, unless it is 0, is where the caller has read the ledger. A later entry about the authority gives ErrLedgerChanged.
+	LedgerPosition uint64
+	// Objects and UploadID are as for publication.Client.PublishUpload.
+	Objects  []publication.Change
+	UploadID uint64
+	// Record and Routers, unless they are nil, replace the authority's record and its list of routers.
+	Record  []byte
+	Routers *[]api.EnrolledRouter
+	// WithoutLease is allowed with only Events, Seed and LedgerPosition.
+	WithoutLease bool
+
+	// isForced adds a commit even without events.
+	isForced   bool
+	replayOf   authority.Hash
+	replayBase uint64
+}
+
+// Result is the view after a Change, and a position at which its objects are in effect.
+type Result[State any] struct {
+	View     View[State]
+	Position model.Position
+}
+
+// Log follows one log, and commits to it. It is safe for concurrent use.
+type Log[State any] struct {
+	options    Options[State]
+	copy       *logCopy[State]
+	repository atomic.Pointer[Repository]
+	// commitSlot holds a value during each commit.
+	commitSlot chan struct{}
+}
+
+// Open returns a Log whose view is the copy on disk. It does not contact the repository.
+func Open[State any](options Options[State]) (*Log[State], error) {
+	if options.Fold == nil || options.IsTrustedKey == nil {
+		return nil, errors.New("a log needs the options Fold and IsTrustedKey")
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.ObserveSave == nil {
+		options.ObserveSave = func(error) {}
+	}
+	l := &Log[State]{options: options, commitSlot: make(chan struct{}, 1)}
+	l.copy = &logCopy[State]{
+		id: options.ID, fold: options.Fold, isTrustedKey: options.IsTrustedKey, canReplay: options.GetSigner != nil,
+		logger: options.Logger, latest: new(snapshot[State]), changed: make(chan struct{}),
+	}
+	if options.Directory != "" {
+		l.copy.loadFile(options.Directory)
+	}
+	l.SetRepository(options.Repository)
+	return l, nil
+}
+
+// SetRepository replaces Options.Repository.
+func (l *Log[State]) SetRepository(repository Repository) { l.repository.Store(&repository) }
+
+// GetView returns the current view.
+func (l *Log[State]) GetView() View[State] {
+	view, _ := l.WatchView()
+	return view
+}
+
+// WatchView returns the current view, and a channel that closes when its state or epoch changes.
+func (l *Log[State]) WatchView() (View[State], <-chan struct{}) {
+	l.copy.mutex.Lock()
+	defer l.copy.mutex.Unlock()
+	return l.copy.shown, l.copy.changed
+}
+
+// Synchronize returns a view with every decision that the repository, the copy or the outbox had before the call.
+// A start, a takeover and a restore all begin with it.
+func (l *Log[State]) Synchronize(ctx context.Context) (View[State], error) {
+	return l.synchronize(ctx, 0)
+}
+
+func (l *Log[State]) synchronize(ctx context.Context, wait time.Duration) (View[State], error) {
+	latest, err := l.copy.update(ctx, *l.repository.Load(), wait)
+	if err == nil && len(latest.chain.Forked) > 0 {
+		_, err = l.Commit(ctx, func(View[State]) (Change[State], error) { return Change[State]{}, nil })
+	}
+	if err == nil && l.options.GetSigner != nil && latest.view.Revision > 0 {
+		err = l.drainOutbox(ctx)
+	}
+	return l.GetView(), err
+}
+
+// Commit applies the result of buildChange, which it calls again after a conflicting commit. An empty Change commits nothing.
+// A *ledger.Refusal, a *publication.RefusalError and ErrLedgerChanged are definite. After another error the change may still take effect.
+func (l *Log[State]) Commit(ctx context.Context, buildChange func(View[State]) (Change[State], error)) (Result[State], error) {
+	return l.commitSnapshot(ctx, func(base *snapshot[State]) (Change[State], error) { return buildChange(base.view) })
+}
+
+func (l *Log[State]) commitSnapshot(
+	ctx context.Context, buildChange func(*snapshot[State]) (Change[State], error),
+) (result Result[State], err error) {
+	select {
+	case l.commitSlot <- struct{}{}:
+		defer func() { <-l.commitSlot }()
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+	for needsRead := !l.copy.getSnapshot().view.IsRead; ; {
+		base := l.copy.getSnapshot()
+		if needsRead {
+			if base, err = l.copy.update(ctx, *l.repository.Load(), 0); err != nil {
+				return result, err
+			}
+		}
+		build, isReplay := buildChange, len(base.chain.Forked) > 0
+		if isReplay {
+			build = l.buildReplay
+		}
+		change, err := build(base)
+		if err != nil {
+			return result, err
+		}
+		result, needsRead, err = l.writeChange(ctx, base, &change)
+		if err != nil || !needsRead && !isReplay {
+			return result, err
+		}
+	}
+}
+
+// writeChange tries change once, on top of base.
+func (l *Log[State]) writeChange(
+	ctx context.Context, base *snapshot[State], change *Change[State],
+) (_ Result[State], isConflict bool, err error) {
+	write := publication.LogWrite{
+		Log: l.options.ID, Head: base.chain.GetHash(), LedgerPosition: change.LedgerPosition, WithoutLease: change.WithoutLease,
+		Objects: change.Objects, UploadID: change.UploadID, Routers: change.Routers,
+	}
+	if change.Record != nil {
+		write.Record = &api.MemberRecord{Content: change.Record}
+	}
+	next, links := base, []authority.Link(nil)
+	if len(change.Events) > 0 || change.Seed != nil || change.isForced {
+		if write.Commit, err = l.signChange(base, change); err != nil {
+			return Result[State]{}, false, err
+		}
+		// No other host could read past a commit that fails here.
+		if next, links, err = l.copy.extendSnapshot(base, [][]byte{write.Commit}, trustAnyKey); err != nil {
+			return Result[State]{}, false, err
+		}
+	} else if !write.NeedsLease() {
+		return Result[State]{View: base.view}, false, nil
+	}
+	answer, err := (*l.repository.Load()).WriteLog(ctx, write)
+	switch {
+	case err != nil || answer.IsConflict:
+	case answer.IsLedgerChanged:
+		err = ErrLedgerChanged
+	case answer.LedgerRefusal != nil:
+		err = answer.LedgerRefusal
+	case answer.ObjectRefusal != nil:
+		err = answer.ObjectRefusal
+	case next != base:
+		l.copy.replaceSnapshot(base, next, links, false) // It fails if a read has already returned the commit.
+	}
+	if err != nil || answer.IsConflict {
+		return Result[State]{}, err == nil, err
+	}
+	return Result[State]{next.view, answer.Position}, false, nil
+}
+
+func (l *Log[State]) signChange(base *snapshot[State], change *Change[State]) (content []byte, err error) {
+	commit := authority.Commit{
+		Log: l.options.ID, Revision: base.view.Revision + 1, Previous: base.chain.GetHash(), Time: time.Now(), Events: change.Events,
+		ReplayOf: change.replayOf, ReplayBase: change.replayBase,
+	}
+	switch {
+	case l.options.GetSigner == nil:
+		return nil, fmt.Errorf("this host has no key for the log of %s", l.options.ID)
+	case change.Seed != nil && base.view.Revision > 0 && !change.isForced:
+		return nil, fmt.Errorf("the log of %s has already been seeded", l.options.ID)
+	case change.Seed != nil:
+		if commit.Checkpoint, err = l.options.Fold.EncodeState(*change.Seed); err != nil {
+			return nil, err
+		}
+	}
+	link, err := commit.Encode(l.options.GetSigner())
+	return link.Content, err
+}
+
+// buildReplay repeats the first forked commit. One that no trusted key has signed is dismissed by a replay without events.
+func (l *Log[State]) buildReplay(base *snapshot[State]) (Change[State], error) {
+	lost, isTrusted, err := base.chain.DecodeFirstForked(l.options.ID, l.options.IsTrustedKey)
+	if err != nil {
+		return Change[State]{}, err
+	}
+	events := lost.ListImportedEvents()
+	if !isTrusted {
+		l.options.Logger.Warn("lost commit of an unknown key discarded", "log", l.options.ID.String(), "key", lost.Signer)
+		events = nil
+	}
+	return l.rebaseEvents(base, lost.Hash, base.chain.Forked[0].Base, events)
+}
+
+func (l *Log[State]) rebaseEvents(
+	base *snapshot[State], source authority.Hash, revision uint64, events []authority.Event,
+) (Change[State], error) {
+	selected, err := authority.SelectReplayEvents(l.options.Fold, base.chain, revision, events)
+	if err == nil && len(selected) < len(events) {
+		l.options.Logger.Warn("replay skips events whose subjects have changed since", "log", l.options.ID.String(),
+			"revision", revision, "count", len(events)-len(selected), "first_kind", events[0].Kind)
+	}
+	return Change[State]{Events: selected, WithoutLease: true, isForced: true, replayOf: source, replayBase: revision}, err
+}
+
+// buildMaintenance writes a checkpoint once it is due, and lets the current key sign the head.
+func (l *Log[State]) buildMaintenance(base *snapshot[State]) (change Change[State], err error) {
+	signer, err := rpki.ComputeSKI(l.options.GetSigner().Public())
+	if base.chain.NeedsCheckpoint() {
+		change.Seed = &base.view.State
+	}
+	change.isForced = change.Seed != nil || base.view.Revision > 0 && signer != base.signer
+	return change, err
+}
+
+// Run keeps the view, the copy on disk and the repository current, until ctx ends.
+func (l *Log[State]) Run(ctx context.Context) error {
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	if l.copy.file != nil {
+		saving.Go(func() { l.copy.file.Run(ctx, l.options.ObserveSave) })
+	}
+	backOff := retry.NewBackOff(min(l.options.Cycle.PollInterval(), time.Second))
+	for wait, isFailing := time.Duration(0), false; ctx.Err() == nil; {
+		_, err := l.synchronize(ctx, wait)
+		if err == nil && l.options.HasLease != nil && l.options.HasLease() {
+			_, err = l.commitSnapshot(ctx, l.buildMaintenance)
+		}
+		if err == nil {
+			backOff.Reset()
+			wait, isFailing = min(time.Duration(l.options.Cycle)/2, maxPollWait), false
+			continue
+		}
+		if !isFailing && ctx.Err() == nil {
+			l.options.Logger.Info("log not synchronized", "log", l.options.ID.String(), "error", err)
+		}
+		wait, isFailing = 0, true
+		clock.Sleep(ctx, backOff.NextBackOff())
+	}
+	return nil
+}
+
+// NoFold is the Fold of a node that only holds a log.
+type NoFold struct{}
+
+// ApplyCommit implements authority.Fold.
+func (NoFold) ApplyCommit(struct{}, *authority.Commit) struct{} { return struct{}{} }
+
+// EncodeState implements authority.Fold.
+func (NoFold) EncodeState(struct{}) ([]byte, error) { return nil, errors.ErrUnsupported }
+
+// DecodeState implements authority.Fold.
+func (NoFold) DecodeState([]byte) (struct{}, error) { return struct{}{}, nil }
+
+// GetSubject implements authority.Fold.
+func (NoFold) GetSubject(authority.Event) string { return "" }

@@ -1,0 +1,96 @@
+package authority
+
+import (
+	"slices"
+
+	"pathseal.example/pathseal/internal/model"
+)
+
+// Rebaser is an optional part of a Fold, for events that change several subjects.
+type Rebaser interface {
+	// RebaseEvent returns what remains of lost after the events later, which have been committed since.
+	RebaseEvent(lost Event, later []Event) []Event
+}
+
+// ApplyCommits returns the state after sequence, which either follows state or has a checkpoint.
+func ApplyCommits[State any](fold Fold[State], state State, sequence []*Commit) (_ State, err error) {
+	for index, commit := range slices.Backward(sequence) {
+		if len(commit.Checkpoint) > 0 {
+			if state, err = fold.DecodeState(commit.Checkpoint); err != nil {
+				return state, err
+			}
+			sequence = sequence[index:]
+			break
+		}
+	}
+	for _, commit := range sequence {
+		state = fold.ApplyCommit(state, commit)
+	}
+	return state, nil
+}
+
+// SelectReplayEvents returns those of lost, which were decided on top of revision base, that no commit of chain has overtaken.
+// A replay with that base or an earlier one precedes lost. If chain no longer has every commit since base, each subject may have changed.
+func SelectReplayEvents[State any](fold Fold[State], chain Chain, base uint64, lost []Event) (selected []Event, err error) {
+	links := chain.ListLinksAfter(base)
+	if len(links) > 0 && links[0].Revision > base+1 {
+		return slices.DeleteFunc(slices.Clone(lost), func(event Event) bool { return fold.GetSubject(event) != "" }), nil
+	}
+	var later []Event
+	for _, link := range links {
+		commit, _, err := DecodeCommit(link.Content)
+		if err != nil {
+			return nil, err
+		}
+		if commit.ReplayOf.IsZero() || commit.ReplayBase > base {
+			later = append(later, commit.Events...)
+		}
+	}
+	isChanged := map[string]bool{}
+	for _, event := range later {
+		isChanged[fold.GetSubject(event)] = true
+	}
+	rebaser, canRebase := fold.(Rebaser)
+	for _, event := range lost {
+		if subject := fold.GetSubject(event); subject == "" || !isChanged[subject] {
+			selected = append(selected, event)
+		} else if canRebase {
+			selected = append(selected, rebaser.RebaseEvent(event, later)...)
+		}
+	}
+	return selected, nil
+}
+
+// DecodeFirstForked returns the first of c.Forked, and whether a trusted key has signed it or one of its descendants.
+func (c Chain) DecodeFirstForked(id ID, isTrustedKey func(model.SKI) bool) (first *Commit, isTrusted bool, err error) {
+	isDescendant := map[Hash]bool{}
+	for _, forked := range c.Forked {
+		if first != nil && !isDescendant[forked.Previous] {
+			continue
+		}
+		commit, _, err := DecodeCommit(forked.Content)
+		if err != nil {
+			return nil, false, err
+		}
+		if first == nil {
+			first = commit
+		}
+		isDescendant[commit.Hash] = true
+		if first.Log == id && (first.Operator != "" || commit.Operator == "" && isTrustedKey(commit.Signer)) {
+			return first, true, nil
+		}
+	}
+	return first, false, nil
+}
+
+// ListImportedEvents returns the events as they are recorded after a recovery has lost them.
+func (c *Commit) ListImportedEvents() []Event {
+	events := slices.Clone(c.Events)
+	for index := range events {
+		events[index].Imported = true
+		if events[index].OccurredAt.IsZero() {
+			events[index].OccurredAt = c.Time
+		}
+	}
+	return events
+}

@@ -1,0 +1,198 @@
+package repo
+
+import (
+	"cmp"
+	"crypto/x509"
+	"net/http"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+// A member's retained commits may take smallLogBytes, and up to maxLogBytes while all larger logs together stay within sharedLogBytes.
+const (
+	smallLogBytes  = 4 << 20
+	maxLogBytes    = 4 * authority.MaxCommitBytes
+	sharedLogBytes = 512 << 20
+	// smallCommitBytes limits a commit that restricts a member, and is exempt from those quotas until a checkpoint is due.
+	smallCommitBytes = 16 << 10
+)
+
+// checkLogSigner returns nil if the key signer may sign the head of log id. Status 403 is final, and 425 is not.
+func (s *state) checkLogSigner(issuers issuerIndex, id authority.ID, signer model.SKI) error {
+	isCertified := slices.ContainsFunc(s.addRolloverKeys(id.ASN, issuers[id.ASN]), func(certificate *rpki.Certificate) bool {
+		return certificate.SKI == signer && (id.ASN == 0 || certificate.GetEnrolmentSKI() == id.Enrolment)
+	})
+	wasAnchor := func(certificate *x509.Certificate) bool { return slices.Equal(certificate.SubjectKeyId, signer[:]) }
+	switch {
+	case s.Ledger.GetMember(id.ASN).IsCAKeyEnded(signer, id.Enrolment),
+		!isCertified && id.ASN == 0 && slices.ContainsFunc(s.listAnchorCertificates(), wasAnchor):
+		return httpapi.Errorf(http.StatusForbidden, "key %s of %s is revoked or replaced", signer, id)
+	case !isCertified:
+		return httpapi.Errorf(http.StatusTooEarly, "the trust anchor has not published key %s for %s", signer, id)
+	}
+	return nil
+}
+
+// admitEvents returns the ledger's part of events, as a command that also fails if the ledger changes for the writer's member.
+// The log's revision has ordered the events, so none is refused for its Basis.
+func (s *state) admitEvents(
+	writer ledger.Writer, now time.Time, issuers issuerIndex, events []authority.Event,
+) (*ledgerCommand, *ledger.Refusal) {
+	var entries []ledger.Entry
+	for _, event := range events {
+		if event.Kind.IsAppendable() {
+			event.Basis = s.Ledger.GetPosition() + uint64(len(entries))
+			entries = append(entries, event.Entry)
+		}
+	}
+	admitted, refusals := s.admitSignedEntries(writer, now, issuers, entries)
+	return s.joinLedgerCommands(writer.Member, admitted), cmp.Or(refusals...)
+}
+
+// joinLedgerCommands returns one command for commands, each of which was admitted after the one before, and may be nil.
+func (s *state) joinLedgerCommands(member uint32, commands ...*ledgerCommand) *ledgerCommand {
+	var entries []ledger.Entry
+	members := []uint32{member}
+	for _, command := range commands {
+		if command != nil {
+			entries = append(entries, command.Entries...)
+			for member := range command.LastPositions {
+				members = append(members, member)
+			}
+		}
+	}
+	return s.newLedgerCommand(entries, members...)
+}
+
+// withEntries returns a state for validation whose ledger has the entries of command.
+func (s *state) withEntries(command *ledgerCommand) *state {
+	next := *s
+	next.Ledger = *s.Ledger.ApplyEntries(command.Entries...)
+	return &next
+}
+
+// hasLaterEntry reports whether the ledger has an entry after position that the authority of network asn must follow.
+func (s *state) hasLaterEntry(asn uint32, position uint64) bool {
+	query := ledger.Query{After: position, Member: asn}
+	if asn == 0 {
+		query.Kinds = ledger.FederationKinds
+	}
+	entries, _ := s.Ledger.ListEntries(query, 1)
+	return len(entries) > 0
+}
+
+// checkLogQuota refuses merge if the log of a member would grow beyond its quota.
+func (s *state) checkLogQuota(id authority.ID, merge authority.Merge) error {
+	chain := s.getLog(id).Chain
+	byteCount := chain.ApplyMerge(merge).CountBytes()
+	if id.ASN == 0 || byteCount <= max(smallLogBytes, chain.CountBytes()) {
+		return nil
+	}
+	totalBytes := byteCount
+	for asn, other := range s.Publishers {
+		if otherBytes := other.Log.Chain.CountBytes(); asn != id.ASN && asn != 0 && otherBytes > smallLogBytes {
+			totalBytes += otherBytes
+		}
+	}
+	if byteCount > maxLogBytes || totalBytes > sharedLogBytes {
+		return httpapi.Errorf(http.StatusTooManyRequests,
+			"the log of AS%d would retain %d bytes, and all large logs %d; the quotas are %d and %d",
+			id.ASN, byteCount, totalBytes, maxLogBytes, sharedLogBytes)
+	}
+	return nil
+}
+
+// buildLogMerge returns the next command that merges sequence, which a holder has pushed, or nil if the log lacks none of it.
+// Status 403 is final.
+func (s *state) buildLogMerge(
+	issuers issuerIndex, id authority.ID, commits []*authority.Commit, sequence []authority.Link, now time.Time,
+) (*command, error) {
+	log := s.getLog(id)
+	missing := log.Chain.GetHead().SelectMissing(sequence)
+	commits = commits[len(commits)-len(missing):]
+	checkSigner := func(signer model.SKI) error { return s.checkLogSigner(issuers, id, signer) }
+	signerError := authority.CheckSigners(commits, checkSigner)
+	if httpapi.GetStatus(signerError) == http.StatusTooEarly { // The commits before a key's first may introduce it.
+		for len(commits) > 0 && checkSigner(commits[len(commits)-1].Signer) != nil {
+			commits = commits[:len(commits)-1]
+		}
+		if authority.CheckSigners(commits, checkSigner) != nil {
+			return nil, signerError
+		}
+	} else if signerError != nil {
+		return nil, signerError
+	}
+	merge, err := log.Chain.PlanMerge(missing[:len(commits)], log.CommitEpoch != s.Position.Epoch)
+	switch {
+	case err != nil:
+		return nil, httpapi.Errorf(http.StatusTooManyRequests, "%w", err)
+	case merge.IsEmpty():
+		return nil, signerError
+	case slices.Contains(s.Ledger.GetMember(id.ASN).RevokedEnrolments, id.Enrolment):
+		return nil, httpapi.Errorf(http.StatusForbidden, "%s is revoked or superseded", id)
+	case s.checkMayAppend(id.ASN) != nil:
+		return nil, httpapi.Errorf(http.StatusTooEarly, "the trust anchor publishes no certificate for %s", id)
+	case log.Chain.GetRevision() == 0 && len(merge.Appended) == 0:
+		return nil, httpapi.Errorf(http.StatusBadRequest, "the log of %s is empty, so a push must start at a checkpoint", id)
+	}
+	if err := s.checkLogQuota(id, merge); err != nil {
+		return nil, err
+	}
+	proposal := &command{ASN: id.ASN, Lease: s.getPublisher(id.ASN).Lease.ID, Log: log.newCommand(merge).stageContents(log)}
+	proposal.Log.IsPush = true
+	if len(proposal.Log.Piece) > 0 {
+		return proposal, nil
+	}
+	var events []authority.Event
+	for _, commit := range commits[len(commits)-len(merge.Appended):] {
+		events = append(events, commit.ListImportedEvents()...)
+	}
+	// A refused event is one that a later entry has overtaken.
+	writer := ledger.Writer{Identity: identity.Identity{ASN: id.ASN, Role: identity.RoleCA, Name: "log"}.String(), Member: id.ASN, IsCA: true}
+	proposal.Ledger, _ = s.admitEvents(writer, now, issuers, events)
+	return proposal, nil
+}
+
+// hasCurrentLog reports whether the current enrolment of network asn has a log.
+func (s *state) hasCurrentLog(asn uint32) bool {
+	log := s.getPublisher(asn).Log
+	return log.Chain.GetRevision() > 0 && !slices.Contains(s.Ledger.GetMember(asn).RevokedEnrolments, log.Enrolment)
+}
+
+// addOperatorCommit also records the entries of proposal, an operator's append, in their member's log if that has one.
+// No commit of the member's CA can then overtake them.
+func (s *state) addOperatorCommit(proposal *command, operator string, now time.Time) error {
+	var events []authority.Event
+	for _, entry := range proposal.Ledger.Entries {
+		switch {
+		case entry.Member == 0 || !s.hasCurrentLog(entry.Member) || !entry.IsReversible() && !authority.IsOperatorKind(entry.Kind):
+			continue
+		case !authority.IsOperatorKind(entry.Kind):
+			return httpapi.Errorf(http.StatusForbidden, "only the CA of AS%d can sign an entry of kind %s", entry.Member, entry.Kind)
+		case len(events) > 0 && entry.Member != events[0].Member:
+			return httpapi.Errorf(http.StatusBadRequest, "one request may restrict only one member")
+		}
+		entry.Time, entry.Writer, entry.Basis = time.Time{}, "", 0
+		events = append(events, authority.Event{Entry: entry})
+	}
+	if len(events) == 0 {
+		return nil
+	}
+	asn := events[0].Member
+	owner := s.getPublisher(asn)
+	commit := authority.Commit{
+		Log: authority.ID{ASN: asn, Enrolment: owner.Log.Enrolment}, Revision: owner.Log.Chain.GetRevision() + 1,
+		Previous: owner.Log.Chain.GetHash(), Time: now, Events: events, Operator: operator,
+	}
+	link, err := commit.Encode(nil)
+	proposal.ASN, proposal.Lease = asn, owner.Lease.ID
+	proposal.Log = owner.Log.newCommand(authority.Merge{Appended: []authority.Link{link}})
+	return cmp.Or(err, s.checkNotRevoked(asn))
+}
