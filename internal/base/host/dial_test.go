@@ -14,9 +14,10 @@ func TestRaceAttemptsPassesASilentAttemptAndDiscardsItsLateSuccess(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		startedAt, discarded := time.Now(), make(chan int, 1)
 		winner, err := raceAttempts(t.Context(), 3, func(ctx context.Context, index int) (int, error) {
-			if index == 0 {
+			switch index {
+			case 0:
 				<-ctx.Done()
-			} else if index == 1 {
+			case 1:
 				return 0, context.Canceled
 			}
 			return index, nil

@@ -5,7 +5,9 @@ import (
 	"time"
 )
 
-func setDate(header http.Header, instant time.Time) { header.Set("Date", instant.UTC().Format(http.TimeFormat)) }
+func setDate(header http.Header, instant time.Time) {
+	header.Set("Date", instant.UTC().Format(http.TimeFormat))
+}
 
 // ParseDate returns the time in the Date header, or the zero time.
 func ParseDate(header http.Header) time.Time {

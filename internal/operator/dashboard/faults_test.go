@@ -19,12 +19,13 @@ import (
 )
 
 // blockConnections cuts the connections of the nodes ids that have one of kinds.
-func blockConnections(t *testing.T, m *inventory.Inventory, ids []string, kinds ...inventory.ConnectionKind) {
+func blockConnections(t *testing.T, m *inventory.Inventory, ids []string, kinds ...inventory.ConnectionKind) (unblock func()) {
 	connections := slices.DeleteFunc(m.ListBlockableConnections(), func(connection inventory.Connection) bool {
 		isSelected := slices.Contains(ids, connection.Source) || slices.Contains(ids, connection.Destination)
 		return !isSelected || !slices.Contains(kinds, connection.Kind)
 	})
 	require.NoError(t, supervisor.NewClient(m).BlockConnections(t.Context(), fmt.Sprint(ids), connections))
+	return func() { require.NoError(t, supervisor.NewClient(m).UnblockConnections(t.Context(), fmt.Sprint(ids), connections)) }
 }
 
 func formatRowSelector(router string) string {

@@ -218,7 +218,8 @@ func (s *FleetSource) FetchRollovers(ctx context.Context, router string) ([]api.
 	if err != nil {
 		return nil, err
 	}
+	name, _ := fleet.SplitRouterName(router)
 	var history api.KeyHistory
-	err = endpoint.Get(ctx, api.PathKeyHistory+"?router="+url.QueryEscape(router), &history)
+	err = endpoint.Get(ctx, api.PathKeyHistory+"?router="+url.QueryEscape(name), &history)
 	return history.Rollovers, err
 }

@@ -199,20 +199,22 @@ func (f *Fleet) CheckOneNetwork(matches []*Endpoint) error {
 }
 
 // FindRouter returns the router with the given name, which may start with its network, as in "AS64500/umea".
-func (f *Fleet) FindRouter(ctx context.Context, name string) (*Endpoint, error) {
+func (f *Fleet) FindRouter(ctx context.Context, qualifiedName string) (*Endpoint, error) {
+	name, includeCA := SplitRouterName(qualifiedName)
 	ctx, onMatch, cancel := f.createSearchContext(ctx)
 	defer cancel()
 	include := func(node identity.Identity) bool {
-		return node.Role == identity.RoleRouter && (name == node.Name || name == fmt.Sprintf("AS%d/%s", node.ASN, node.Name))
+		return node.Role == identity.RoleRouter && name == node.Name &&
+			(name == qualifiedName || includeCA(identity.Identity{ASN: node.ASN, Role: identity.RoleCA}))
 	}
 	matches, err := Query(ctx, f, include, func(endpoint *Endpoint) ([]*Endpoint, error) {
-		if name != endpoint.GetIdentity().Name { // A name with its network is unique.
+		if name != qualifiedName { // A name with its network is unique.
 			cancel()
 		}
 		onMatch()
 		return []*Endpoint{endpoint}, nil
 	})
-	return f.selectOnlyNetwork(matches, err, f.newUnknownRouterError(name))
+	return f.selectOnlyNetwork(matches, err, f.newUnknownRouterError(qualifiedName))
 }
 
 // FindTrustAnchor returns the federation's CA.

@@ -1,7 +1,7 @@
 // Finished rollovers: the latest of all networks, or all of one router.
 
 import {
-  createBadge, createElement, createNote, createRow, createSKI, formatList, formatSeconds, formatTime, isSKI, setContent,
+  createBadge, createElement, createNote, createRow, createSKI, formatCount, formatList, formatSeconds, formatTime, isSKI, setContent,
 } from "./dom.js";
 import { createRolloverOmissions } from "./omissions.js";
 import { bindQueryForm } from "./poller.js";
@@ -23,26 +23,47 @@ const drainResults = {
   interrupted: "another request revoked the key",
 };
 
+// hasCaughtUp reports whether a router that did not confirm the revocation of rollover has since read a later view.
+let hasCaughtUp = () => false;
+
+// describeUnconfirmed names the routers that may still accept the old keys of rollover, or returns "" if there are none.
+export function describeUnconfirmed(rollover, maxCount) {
+  if (!rollover.revocation_acknowledged_at) return "";
+  const named = rollover.holdouts ?? [];
+  const lagging = named.filter((holdout) => !hasCaughtUp(holdout, rollover));
+  const count = (rollover.holdout_count ?? 0) - named.length + lagging.length;
+  if (count === 0) return "";
+  const names = lagging.length > 0 ? formatList(lagging.map(({ router }) => router), count, maxCount) : formatCount(count, "router");
+  return `${names} did not confirm the revocation, and may still accept the old key`;
+}
+
+// createRisk opens to show completeText, if that is longer.
+function createRisk(text, completeText = text) {
+  if (text === completeText) return text && createElement("div", { class: "error" }, `${text}.`);
+  return createElement("details", { class: "error" }, createElement("summary", {}, `${text}.`), `${completeText}.`);
+}
+
 function createResult(rollover) {
   const formatRouters = (routers, count) => formatList((routers ?? []).map(({ router }) => router), count);
   const isDone = rollover.phase === "done";
   const isFromLedger = isDone && !rollover.finished_at;
   const risks = [
-    rollover.signer_not_stopped && `${rollover.router} was not told to stop, and may still sign with the old key`,
-    isDone && rollover.holdout_count
-      && `${formatRouters(rollover.holdouts, rollover.holdout_count)} did not confirm the revocation, and may still accept the old key`,
+    rollover.signer_not_stopped && createRisk(`${rollover.router} was not told to stop, and may still sign with the old key`),
+    isDone && createRisk(describeUnconfirmed(rollover), describeUnconfirmed(rollover, Infinity)),
   ].filter(Boolean);
   const facts = [
     isFromLedger && "only its CA knows which routers confirmed it",
     switchResults[rollover.switch_result],
-    rollover.drain_result === "complete" ? `re-signed in ${formatSeconds(rollover.resign_seconds)}` : drainResults[rollover.drain_result],
+    rollover.drain_result !== "complete" ? drainResults[rollover.drain_result]
+      : rollover.resign_seconds > 0 ? `re-signed in ${formatSeconds(rollover.resign_seconds)}` : "no re-sign",
+    isDone && rollover.holdout_count && !describeUnconfirmed(rollover)
+      && `${formatRouters(rollover.holdouts, rollover.holdout_count)} applied the revocation late`,
     rollover.skipped_count && `skipped ${formatRouters(rollover.skipped, rollover.skipped_count)}`,
   ].filter(Boolean);
   const hasLoss = switchResults[rollover.switch_result] || drainResults[rollover.drain_result];
   const style = !isDone || hasLoss ? "warning" : isFromLedger ? "muted" : "ok";
   const badge = risks.length > 0 ? createBadge("unconfirmed", "error") : createBadge(rollover.phase, style);
-  return createElement("div", { class: "result" }, badge, ` ${facts.join("; ")}`,
-    risks.map((risk) => createElement("div", { class: "error" }, `${risk}.`)));
+  return createElement("div", { class: "result" }, badge, ` ${facts.join("; ")}`, risks);
 }
 
 export function createHistoryTable(rollovers) {
@@ -57,6 +78,10 @@ export function createHistoryTable(rollovers) {
       formatSeconds(rollover.total_seconds))));
 }
 
-export const renderHistory = (model) => setContent("history", createRolloverOmissions(model), createHistoryTable(model.history));
+export function renderHistory(model) {
+  const viewAges = new Map(model.signers.map(({ asn, name, status }) => [`${asn}/${name}`, status.view.age_seconds]));
+  hasCaughtUp = ({ asn, router }, rollover) => viewAges.get(`${asn}/${router}`) < model.getAge(rollover.revocation_acknowledged_at);
+  setContent("history", createRolloverOmissions(model), createHistoryTable(model.history));
+}
 
 bindQueryForm("history-form", "router-history", "api/rollovers", createHistoryTable, pollIntervalMs);

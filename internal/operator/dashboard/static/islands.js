@@ -1,6 +1,6 @@
 // The graph of networks, coloured by signed island.
 
-import { createBadge, createElement, createShape, formatCount, setContent } from "./dom.js";
+import { createBadge, createElement, createNote, createShape, formatCount, setContent } from "./dom.js";
 import { filterRouters } from "./routers.js";
 
 const [width, height, margin] = [520, 500, 48];
@@ -55,6 +55,10 @@ function computeLayout({ networks, links }) {
 
 export function renderIslands({ topology, islandIndexes }) {
   const { networks, links, islands } = topology;
+  if (networks.length === 0) {
+    setContent("island-graph");
+    return setContent("islands", createNote("No island is shown, because no router answers.", "omission warning"));
+  }
   const signature = JSON.stringify([networks, links.map((link) => link.asns), islands]);
   if (signature !== layout.signature) layout = { signature, points: computeLayout(topology) };
   const isLabelled = networks.length <= maxLabelledNetworks;

@@ -1,17 +1,18 @@
 // The search by SKI. The ledger answers at once; the routers and the key's CA are asked separately.
 
 import { createBadge, createElement, createNote, formatCount, formatList, formatNumber, formatTime } from "./dom.js";
-import { createHistoryTable } from "./history.js";
+import { createHistoryTable, describeUnconfirmed } from "./history.js";
 import { bindQueryForm } from "./poller.js";
 
 // Each query for a key's usage asks every router.
 const usagePollIntervalMs = 4000;
 const maxDependentCount = 30;
 
-let signers = [];
+let signers = [], rollovers = [];
 
 export function updateKeySigners(model) {
   signers = model.signers;
+  rollovers = [...model.keys.flatMap((key) => key.current ?? []), ...model.history];
 }
 
 const isRevoked = (key) => ["revoking", "revoked"].includes(key.state);
@@ -29,6 +30,8 @@ function createKeyDetail(key) {
       milestones.map((name) => createElement("small", {}, `${name} ${formatTime(key[`${name}_at`])}`))),
     revocation.length > 0 && createNote(`Revocation: ${revocation.join(", ")}`),
     signerNames.length > 0 && createNote(`${formatList(signerNames)} still signs with this revoked key.`, "error"),
+    rollovers.filter((rollover) => rollover.revoked_skis?.includes(key.ski)).map((rollover) => describeUnconfirmed(rollover, Infinity))
+      .map((text) => text && createNote(`${text}.`, "unconfirmed error")),
   ];
 }
 

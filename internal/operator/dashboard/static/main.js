@@ -35,15 +35,15 @@ function joinKeys(ledger, nodes, getAge) {
 }
 
 // findRevocationAges returns, for each router that did not confirm a revocation, the age of the latest one.
-function findRevocationAges(history, getAge) {
-  return new Map(history.toReversed().filter((rollover) => rollover.revocation_acknowledged_at).flatMap((rollover) =>
+function findRevocationAges(rollovers, getAge) {
+  return new Map(rollovers.toReversed().filter((rollover) => rollover.revocation_acknowledged_at).flatMap((rollover) =>
     (rollover.holdouts ?? []).map(({ asn, router }) => [`${asn}/${router}`, getAge(rollover.revocation_acknowledged_at)])));
 }
 
 function buildModel({ time, verdict, nodes, topology, history, ledger, unreported_members: unreportedMembers = [] }) {
   const getAge = (timestamp) => (Date.parse(time) - Date.parse(timestamp)) / 1000;
   const keys = joinKeys(ledger, nodes, getAge);
-  const revocationAges = findRevocationAges(history, getAge);
+  const revocationAges = findRevocationAges([...[...keys.values()].flatMap((key) => key.current ?? []), ...history], getAge);
   const islandIndexes = new Map(topology.islands.flatMap((asns, index) => asns.map((asn) => [asn, index])));
   const routersByName = Map.groupBy(nodes.filter((node) => node.role === "router"), (node) => node.name);
   const routers = nodes.filter((node) => node.role === "router").map((node) => {

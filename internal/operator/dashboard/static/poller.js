@@ -77,7 +77,8 @@ export function bindQueryForm(formID, resultID, path, createContent, intervalMs)
     const query = new URLSearchParams(inputs.map((input) => [input.name, input.value.trim()]));
     const isComplete = ![...query.values()].includes("");
     query.forEach((value, name) => setPageParameter(name, isComplete && value));
-    if (!isComplete) return setContent(resultID);
+    const isBlank = inputs.some((input) => input.value !== "" && input.value.trim() === "");
+    if (!isComplete) return setContent(resultID, isBlank && createNote("A field holds only spaces.", "failure error"));
     const showContent = (content) => {
       setContent(resultID, content);
       showLinkedPanel();

@@ -26,7 +26,8 @@ function createPhases({ phase }) {
 function createProgress({ phase, drain, deadline, wait_reason: waitReason, emergency, durable }, getAge) {
   const isDraining = phase === "drain" && drain?.peak_route_count > 0;
   const facts = [
-    isDraining && `${formatCount(drain.route_count, "route")} left, ${formatNumber(Math.round(drain.routes_per_second))} a second`,
+    isDraining && (drain.route_count === 0 ? "no route left"
+      : `${formatCount(drain.route_count, "route")} left, ${formatNumber(Math.round(drain.routes_per_second))} a second`),
     deadline && `deadline in ${formatSeconds(-getAge(deadline))}`, waitReason,
       emergency && !durable && "the repository does not have the request yet",
   ];
