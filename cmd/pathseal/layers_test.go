@@ -13,13 +13,18 @@ import (
 const internalPrefix = "pathseal.example/pathseal/internal/"
 
 // layers lists the directories of internal/. A package may import its own layer and later ones.
+// A directory with a slash stands for its subdirectories.
 var layers = []string{
-	"lab", "operator", "router", "ca", "cache", "repo", "report", "bgp", "rpki", "node", "ledger", "crypto", "model", "base",
+	"lab", "operator", "router", "ca", "cache", "repo", "report", "bgp", "authority/", "rpki", "node", "authority", "revocation", "ledger",
+	"crypto", "model", "base",
 }
 
 func TestImportsPointDownTheLayers(t *testing.T) {
 	getLayerIndex := func(path string) int {
-		layer, _, _ := strings.Cut(strings.TrimPrefix(path, internalPrefix), "/")
+		layer, _, isSubdirectory := strings.Cut(strings.TrimPrefix(path, internalPrefix), "/")
+		if isSubdirectory && slices.Contains(layers, layer+"/") {
+			layer += "/"
+		}
 		require.Contains(t, layers, layer)
 		return slices.Index(layers, layer)
 	}

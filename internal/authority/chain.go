@@ -213,3 +213,17 @@ func (c Chain) NeedsCheckpoint() bool {
 	index := c.findLatestCheckpoint()
 	return Chain{Links: c.Links[index+1:]}.CountBytes() > max(minCheckpointInterval, len(c.Links[index].Content))
 }
+
+// ListSequences returns everything that c holds, as the sequences to push.
+func (c Chain) ListSequences() (sequences [][]Link) {
+	if len(c.Links) > 0 {
+		sequences = append(sequences, c.Links)
+	}
+	for index, forked := range c.Forked {
+		if index == 0 || forked.Previous != c.Forked[index-1].Hash {
+			sequences = append(sequences, nil)
+		}
+		sequences[len(sequences)-1] = append(sequences[len(sequences)-1], forked.Link)
+	}
+	return sequences
+}

@@ -5,6 +5,7 @@ package authority
 import (
 	"crypto"
 	"crypto/rsa"
+	"crypto/sha1"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
@@ -16,7 +17,6 @@ import (
 
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
-	"pathseal.example/pathseal/internal/rpki"
 )
 
 // Limits of one commit.
@@ -231,5 +231,5 @@ func verifySignature(publicKey []byte, hash Hash, signature []byte) (model.SKI, 
 	if err := rsa.VerifyPKCS1v15(key, crypto.SHA256, hash[:], signature); err != nil {
 		return model.SKI{}, fmt.Errorf("signature: %w", err)
 	}
-	return rpki.ComputeSKI(key)
+	return sha1.Sum(x509.MarshalPKCS1PublicKey(key)), nil // RFC 6487 section 4.8.2
 }

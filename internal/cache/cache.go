@@ -70,7 +70,8 @@ func Run(ctx context.Context, configPath string) error {
 	if err := output.loadEndedOrigins(endedOriginsPath); err != nil {
 		node.Logger.Warn("reading the ended origins failed", "path", endedOriginsPath, "error", err)
 	}
-	reader = newFetcher(mirror, output, cycle)
+	source, runArchive := addArchive(node, settings, mirror)
+	reader = newFetcher(source, output, cycle)
 	reader.replicaCount = len(settings.Repository)
 	registerAPI(node, reader)
 	registerMetrics(node, reader)
@@ -78,6 +79,7 @@ func Run(ctx context.Context, configPath string) error {
 	tasks := []func(context.Context) error{newTask(reader.runReads), newTask(output.runTimer), newTask(forwarder.Run),
 		newTask(func(ctx context.Context) { output.saveEndedOrigins(ctx, endedOriginsPath, node.Logger) }),
 		newListenerTask(settings.Listen, server.ServeTLS), newListenerTask(settings.TCPListen, server.ServeTCP)}
+	tasks = append(tasks, newTask(runArchive))
 	if settings.Push {
 		tasks = append(tasks, newTask(reader.runLongPoll))
 	}

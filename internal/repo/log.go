@@ -143,6 +143,9 @@ func (s *state) applyLogCommand(whole *command) *state {
 	}
 	next := *s
 	owner.Log = log
+	if len(whole.Log.Merge.Appended) > 0 {
+		next.markArchiveChange(&owner)
+	}
 	next.Publishers = copyMap(s.Publishers)
 	next.Publishers[whole.ASN] = &owner
 	result := &next

@@ -3,34 +3,50 @@ package repo
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/repo/consensus"
 )
 
-// checkRemainingQuorum returns an error unless a majority of names serves without oldName. A successor joins only through a leader,
+// isMajority reports whether more than half of the current replicas are among names.
+func (s *state) isMajority(names []string) bool {
+	count := 0
+	for _, name := range s.ReplicaNames {
+		if slices.Contains(names, name) {
+			count++
+		}
+	}
+	return count > len(s.ReplicaNames)/2
+}
+
+// findRemainingQuorum returns a majority of the replicas that serves without oldName. A successor joins only through a leader,
 // so the repository would otherwise need `repo recover`.
-func (r *replica) checkRemainingQuorum(ctx context.Context, names []string, oldName string) error {
+func (r *replica) findRemainingQuorum(ctx context.Context, current *state, oldName string) (servingNames []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, r.electionTimeout)
 	defer cancel()
-	results := make(chan bool, len(names))
-	for index, name := range names {
-		go func() { results <- name != oldName && r.isServing(ctx, uint64(index)+1, name) }()
+	results := make(chan string, len(current.ReplicaNames))
+	for index, name := range current.ReplicaNames {
+		go func() {
+			if name == oldName || !r.isServing(ctx, uint64(index)+1, name) {
+				name = ""
+			}
+			results <- name
+		}()
 	}
-	servingCount := 0
-	for range names {
-		if <-results {
-			servingCount++
+	for range current.ReplicaNames {
+		if name := <-results; name != "" {
+			servingNames = append(servingNames, name)
 		}
-		if servingCount > len(names)/2 {
-			return nil
+		if current.isMajority(servingNames) {
+			return servingNames, nil
 		}
 	}
 	// After status 503 the client would try the next replica, whose release may lack this check.
-	return httpapi.Errorf(http.StatusConflict,
+	return nil, httpapi.Errorf(http.StatusConflict,
 		"only %d of %d replicas would serve without %q; start the others first, including the successors of earlier replacements",
-		servingCount, len(names), oldName)
+		len(servingNames), len(current.ReplicaNames), oldName)
 }
 
 // isServing reports whether the replica with the Raft ID id serves under name.

@@ -13,6 +13,7 @@ import (
 
 // checkConcurrentReplacements returns an error if another replica handles a replacement, or has applied one that current lacks.
 // Each replica sets isReplacing first, so at least one of two that reach each other detects the conflict.
+// It stands in for command.ServingNames while a replica runs v0.3.0, which would ignore that field.
 // oldName, which may be compromised, is not asked.
 func (r *replica) checkConcurrentReplacements(ctx context.Context, current *state, oldName string) error {
 	ctx, cancel := context.WithTimeout(ctx, r.electionTimeout/2)

@@ -35,3 +35,15 @@ func TestConcurrentReplacementsAtDifferentReplicasLeaveAQuorum(t *testing.T) {
 	require.Less(t, successCount.Load(), int32(2))
 	members[0].publishSuccessor(t)
 }
+
+func TestReplacementValidatedBeforeAnotherCannotRemoveTheMajority(t *testing.T) {
+	t.Parallel()
+	replace := func(current *state, name string, servingNames ...string) *state {
+		replacement := &api.ReplicaReplacement{OldName: name, NewName: "next-" + name}
+		return current.applyCommand(&command{Replacement: replacement, ServingNames: servingNames})
+	}
+	first := replace(&state{ReplicaNames: []string{"a", "b", "c", "d", "down"}}, "a", "b", "c", "d")
+	require.Equal(t, "next-a", first.ReplicaNames[0])
+	require.Same(t, first, replace(first, "b", "a", "c", "d"))
+	require.Equal(t, "next-b", replace(first, "b", "next-a", "c", "d").ReplicaNames[1])
+}

@@ -10,29 +10,22 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/repo/consensus"
-	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 const alarmRestoreFailed = "repo_restore_failed"
 
-// errPointNotRestored reports a point that is later than the published one, so its revocations are missing until its CA publishes.
-var errPointNotRestored = errors.New("the ledger refuses the later publication point")
-
-// maxRestorationAttempts limits how often a member's concurrent writes can make one command conflict, before the next member's turn.
-const maxRestorationAttempts = 16
-
-var errRestorationConflicts = errors.New("a member's concurrent writes keep conflicting with the restoration")
-
-// concernsOneNetwork reports whether err, a result of commitRestored, is nil or need not delay another network's writes.
+// concernsOneNetwork reports whether err, the result of a merge, is nil or need not delay another network's writes.
 func concernsOneNetwork(err error) bool {
-	return err == nil || httpapi.GetStatus(err) == http.StatusTooManyRequests ||
-		errors.Is(err, errPointNotRestored) || errors.Is(err, errRestorationConflicts)
+	status := httpapi.GetStatus(err)
+	return err == nil || status == http.StatusTooManyRequests || status == http.StatusTooEarly || status == http.StatusNotImplemented ||
+		errors.Is(err, errPointNotRestored) || errors.Is(err, errMergeConflicts)
 }
 
 // saveSuperseded keeps the content of disk, which a later epoch is about to replace, for runRestoration.
@@ -78,6 +71,9 @@ func (r *replica) restoreSupersededStates(ctx context.Context) error {
 		}
 		superseded, err := decodeRecord[state](data)
 		if err == nil {
+			if superseded.hasAuthorityLogs() {
+				r.isUpgradeLost.Store(true)
+			}
 			err = r.restoreState(ctx, superseded)
 		}
 		if err == nil {
@@ -90,42 +86,33 @@ func (r *replica) restoreSupersededStates(ctx context.Context) error {
 	}
 }
 
-// restoreState repeats the writes of superseded under the rules for a CA's own requests, so it undoes no later write
-// and can itself be repeated.
+// restoreState merges superseded, as any other holder's copy.
 func (r *replica) restoreState(ctx context.Context, superseded *state) error {
-	builders := []func(*state) (*command, error){func(current *state) (*command, error) {
-		tlsUpdate, err := r.process.Credentials.MergeTrustUpdates(current.Trust.TLSUpdate, superseded.Trust.TLSUpdate)
-		if err != nil {
-			return nil, err
-		}
-		trust, err := current.buildTrustCommand(tlsUpdate, superseded.Trust.Successions)
-		if trust == nil {
-			return nil, err
-		}
-		return &command{Trust: trust}, nil
+	merges := []func() error{func() error {
+		return r.mergeTrust(ctx, api.Trust{TLSUpdate: superseded.Trust.TLSUpdate, Successions: superseded.Trust.Successions})
 	}}
 	for _, name := range superseded.RetiredNames {
-		builders = append(builders, func(current *state) (*command, error) { return current.buildLostReplacement(superseded, name) })
+		merges = append(merges, func() error {
+			return r.commitMerged(ctx, func(current *state) (*command, error) { return current.buildLostReplacement(superseded, name) })
+		})
 	}
-	publications := validator{superseded: &superseded.Ledger}
+	v := &validator{superseded: &superseded.Ledger}
 	for _, asn := range slices.Sorted(maps.Keys(superseded.Publishers)) {
-		builders = append(builders, func(current *state) (*command, error) {
-			if record := superseded.Trust.Rollovers[asn]; record.Version > current.Trust.Rollovers[asn].Version {
-				return &command{ASN: asn, Trust: &trustCommand{Rollover: &record}}, current.checkNotRevoked(asn)
-			}
-			return nil, nil
-		}, func(current *state) (*command, error) {
-			objects := superseded.Publishers[asn].Objects
-			changes := publication.DiffObjects(current.getPublisher(asn).Objects, objects)
-			if len(objects) == 0 || len(changes) == 0 {
-				return nil, nil
-			}
-			return publications.buildCommand(current, asn, changes, r.clock.GetTime())
+		owner := superseded.Publishers[asn]
+		for _, sequence := range owner.Log.Chain.ListSequences() {
+			merges = append(merges, func() error {
+				id := authority.ID{ASN: asn, Enrolment: owner.Log.Enrolment}
+				_, err := r.mergeLog(ctx, v, api.LogPush{Log: id, Commits: authority.ListContents(sequence, math.MaxInt)})
+				return err
+			})
+		}
+		merges = append(merges, func() error {
+			return r.mergePoint(ctx, v, api.ArchivedPoint{ASN: asn, Objects: owner.Objects, Rollover: superseded.Trust.Rollovers[asn]})
 		})
 	}
 	var failures error
-	for _, build := range builders {
-		err := r.commitRestored(ctx, build)
+	for _, merge := range merges {
+		err := merge()
 		if !concernsOneNetwork(err) {
 			return err
 		}
@@ -208,7 +195,7 @@ func restoreEntriesByMember(lost []ledger.Entry, commit func([]ledger.Entry) err
 
 func (r *replica) commitRestoredEntries(ctx context.Context, lost []ledger.Entry) error {
 	for entries := range slices.Chunk(lost, api.MaxLedgerAppendCount) {
-		err := r.commitRestored(ctx, func(current *state) (*command, error) {
+		err := r.commitMerged(ctx, func(current *state) (*command, error) {
 			admitted := current.Ledger.AdmitRestoredEntries(r.clock.GetTime().Round(0).UTC(), entries)
 			if len(admitted) == 0 {
 				return nil, nil
@@ -220,27 +207,4 @@ func (r *replica) commitRestoredEntries(ctx context.Context, lost []ledger.Entry
 		}
 	}
 	return nil
-}
-
-// commitRestored commits the result of build under its network's current lease.
-// An error of build other than errPointNotRestored means that a later write has replaced this one, and is only logged.
-func (r *replica) commitRestored(ctx context.Context, build func(*state) (*command, error)) error {
-	attemptCount := 0
-	_, err := r.commitCommand(ctx, func(current *state) (*command, error) {
-		if attemptCount++; attemptCount > maxRestorationAttempts {
-			return nil, errRestorationConflicts
-		}
-		proposal, err := build(current)
-		if errors.Is(err, errPointNotRestored) {
-			return nil, err
-		} else if err != nil {
-			r.process.Logger.Info("write of an earlier epoch not restored", "reason", err)
-			return nil, nil
-		}
-		if proposal != nil {
-			proposal.Lease = current.getPublisher(proposal.ASN).Lease.ID
-		}
-		return proposal, nil
-	})
-	return err
 }

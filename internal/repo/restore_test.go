@@ -204,12 +204,12 @@ func TestConflictsOfOneMemberDelayNoRevocation(t *testing.T) {
 	var committed []ledger.Entry
 	err := restoreEntriesByMember(lost, func(entries []ledger.Entry) error {
 		if entries[0].Kind == conflicting.Kind {
-			return errRestorationConflicts
+			return errMergeConflicts
 		}
 		committed = append(committed, entries...)
 		return nil
 	})
-	require.ErrorIs(t, err, errRestorationConflicts, "the replica must keep its copy and raise its alarm")
+	require.ErrorIs(t, err, errMergeConflicts, "the replica must keep its copy and raise its alarm")
 	require.Equal(t, lost[1:], committed)
 }
 

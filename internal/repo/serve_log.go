@@ -76,38 +76,15 @@ func (s *writeServer) pushLog(request *http.Request) (api.LogPushResult, error) 
 	if err != nil {
 		return api.LogPushResult{}, err
 	}
-	return s.mergeLog(request.Context(), push)
-}
-
-// mergeLog adds what a holder has of a log.
-func (s *writeServer) mergeLog(ctx context.Context, push api.LogPush) (result api.LogPushResult, err error) {
-	commits, sequence, err := authority.DecodeSequence(push.Log, push.Commits)
-	if err != nil {
-		return result, httpapi.Errorf(http.StatusBadRequest, "%w", err)
-	}
-	for isMerged := false; !isMerged && err == nil; {
-		_, err = s.replica.commitCommand(ctx, func(current *state) (*command, error) {
-			issuers, err := s.getLogIssuers(current)
-			if err != nil {
-				return nil, err
-			}
-			proposal, err := current.buildLogMerge(issuers, push.Log, commits, sequence, s.replica.clock.GetTime())
-			result, isMerged = api.LogPushResult{Epoch: current.Position.Epoch}, proposal == nil
-			if httpapi.GetStatus(err) == http.StatusForbidden {
-				result.Refusal, err = err.Error(), nil
-			}
-			return proposal, err
-		})
-	}
-	return result, err
+	return s.replica.mergeLog(request.Context(), &s.validator, push)
 }
 
 // getLogIssuers is getIssuers for a request that needs the logs.
-func (s *writeServer) getLogIssuers(current *state) (issuerIndex, error) {
+func (v *validator) getLogIssuers(current *state) (issuerIndex, error) {
 	if !current.hasAuthorityLogs() {
 		return nil, errNoLogs
 	}
-	return s.validator.getIssuers(current)
+	return v.getIssuers(current)
 }
 
 // logWrite is a publication.LogWrite with its verified commit, which is nil if it has none.
@@ -194,7 +171,7 @@ func (s *writeServer) buildLogWrite(current *state, write *logWrite, result *pub
 	}
 	result.IsConflict = log.Chain.GetHash() != write.Head
 	result.IsLedgerChanged = write.LedgerPosition != 0 && current.hasLaterEntry(asn, write.LedgerPosition)
-	issuers, err := s.getLogIssuers(current)
+	issuers, err := s.validator.getLogIssuers(current)
 	if err = cmp.Or(err, current.checkMayAppend(asn)); err != nil || result.IsConflict || result.IsLedgerChanged {
 		return nil, err
 	}

@@ -47,7 +47,7 @@ func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int64)
 type writeServer struct {
 	replica   *replica
 	validator validator
-	// replacementMutex makes each replacement's checkRemainingQuorum follow the previous replacement.
+	// replacementMutex makes each replacement's findRemainingQuorum follow the previous replacement.
 	replacementMutex sync.Mutex
 	// activeQueryCounts maps a queryKind to an *atomic.Int32.
 	activeQueryCounts sync.Map
@@ -73,6 +73,7 @@ func registerWriteRoutes(mux *httpapi.Mux, r *replica) {
 	server.registerTrustRoutes(mux)
 	server.registerLedgerRoutes(mux)
 	server.registerLogRoutes(mux)
+	r.registerArchiveRoutes(mux)
 	r.reports.ListASNs = server.listMemberASNs
 	r.process.AddCounter("pathseal_repo_queries_accepted_total", "Publication queries that succeeded.",
 		func() float64 { return float64(server.acceptedCount.Load()) })
@@ -144,11 +145,16 @@ func (s *writeServer) replaceReplica(request *http.Request, replacement api.Repl
 			return nil, httpapi.Errorf(http.StatusBadRequest, "%w", err)
 		}
 		s.replica.isReplacing.Store(true)
-		if err := s.replica.checkConcurrentReplacements(request.Context(), current, replacement.OldName); err != nil {
-			return nil, err
+		if !current.hasAuthorityLogs() {
+			if err := s.replica.checkConcurrentReplacements(request.Context(), current, replacement.OldName); err != nil {
+				return nil, err
+			}
 		}
-		err := s.replica.checkRemainingQuorum(request.Context(), current.ReplicaNames, replacement.OldName)
-		return &command{Replacement: &replacement}, err
+		servingNames, err := s.replica.findRemainingQuorum(request.Context(), current, replacement.OldName)
+		if !current.hasAuthorityLogs() {
+			servingNames = nil
+		}
+		return &command{Replacement: &replacement, ServingNames: servingNames}, err
 	})
 	s.replica.isReplacing.Store(false)
 	return s.replica.getStatus(), err

@@ -36,9 +36,11 @@ type state struct {
 	Publishers map[uint32]*publisher
 	// RosterVersion changes whenever the result of listRouters may have. Gob stores this name, and Roster below.
 	RosterVersion uint64
-	History       history
-	Trust         trustState
-	Ledger        ledger.State
+	// ArchiveVersion increases with each change of a log or of a CA key rollover. No command depends on it.
+	ArchiveVersion uint64
+	History        history
+	Trust          trustState
+	Ledger         ledger.State
 	// IsRepublishing withholds RRDP after `repo recover`; see readServable.
 	IsRepublishing bool
 	// RecoveredAt is the last recovery of a state without a ledger, which may have lost one. No command depends on it.
@@ -55,6 +57,8 @@ type publisher struct {
 	Lease      leaseState
 	Record     api.MemberRecord
 	Log        logState
+	// ArchiveVersion is that of the state at the last change of Log or of the CA key rollover.
+	ArchiveVersion uint64
 	// UploadVersion increases with each batch of an Upload.
 	Upload        api.Upload
 	UploadVersion uint64
@@ -84,10 +88,12 @@ type command struct {
 	Publication *publicationCommand
 	Roster      *api.RouterList
 	Replacement *api.ReplicaReplacement
-	LeaseChange *leaseCommand
-	Record      *api.MemberRecord
-	Upload      *api.Upload
-	Trust       *trustCommand
+	// ServingNames, unless it is empty, lists the replicas that served before a Replacement. A majority of them must remain.
+	ServingNames []string
+	LeaseChange  *leaseCommand
+	Record       *api.MemberRecord
+	Upload       *api.Upload
+	Trust        *trustCommand
 	// EndsRepublication clears state.IsRepublishing.
 	EndsRepublication bool
 	// StartsAuthorityLogs only raises the format version.
@@ -140,7 +146,7 @@ func (s *state) applyChange(command *command) *state {
 		next.IsRepublishing = false
 		return &next
 	case command.Replacement != nil:
-		if s.checkReplacement(*command.Replacement) != nil {
+		if s.checkReplacement(*command.Replacement) != nil || len(command.ServingNames) > 0 && !s.isMajority(command.ServingNames) {
 			return s
 		}
 		next.ReplicaNames = slices.Clone(s.ReplicaNames)
@@ -161,6 +167,7 @@ func (s *state) applyChange(command *command) *state {
 		owner.Record = *command.Record
 	case command.Trust != nil && s.Trust.acceptsCommand(command.ASN, command.Trust):
 		next.Trust = s.Trust.applyCommand(command.ASN, command.Trust)
+		next.markArchiveChange(&owner)
 	case command.Upload != nil:
 		owner.Upload = mergeUpload(owner.Upload, *command.Upload)
 		owner.UploadVersion++

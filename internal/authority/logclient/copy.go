@@ -72,6 +72,15 @@ func formatFileName(id authority.ID) string {
 	return fmt.Sprintf("as%d-%s.log", id.ASN, id.Enrolment)
 }
 
+// ParseFileName returns the log whose copy has the file name, and false for any other file.
+func ParseFileName(name string) (id authority.ID, ok bool) {
+	var enrolment []byte
+	if _, err := fmt.Sscanf(name, "as%d-%x.log", &id.ASN, &enrolment); err == nil {
+		copy(id.Enrolment[:], enrolment)
+	}
+	return id, formatFileName(id) == name
+}
+
 // loadFile continues with the usable commits of a damaged file, because the repository has the others.
 func (c *logCopy[State]) loadFile(directory string) {
 	path := filepath.Join(directory, formatFileName(c.id))

@@ -31,7 +31,7 @@ type Options[State any] struct {
 	Fold       authority.Fold[State]
 	Repository Repository
 	Cycle      model.Cycle
-	// Directory, which must exist, holds the copy and the outbox. Only Run writes the copy. With "" nothing is kept on disk.
+	// Directory, which must exist, holds the copy and the outbox. Only Run and SaveCopy write the copy. With "" there are none.
 	Directory string
 	// GetSigner returns the authority's current certified key. It is nil for a reader.
 	GetSigner func() crypto.Signer
@@ -129,6 +129,12 @@ func (l *Log[State]) WatchView() (View[State], <-chan struct{}) {
 	defer l.copy.mutex.Unlock()
 	return l.copy.shown, l.copy.changed
 }
+
+// GetHead returns the hash of the last commit that the copy has, or the zero Hash.
+func (l *Log[State]) GetHead() authority.Hash { return l.copy.getSnapshot().chain.GetHash() }
+
+// SaveCopy returns once the copy is on disk. It is for a Log with a directory that does not Run.
+func (l *Log[State]) SaveCopy() error { return l.copy.file.Flush() }
 
 // Synchronize returns a view with every decision that the repository, the copy or the outbox had before the call.
 // A start, a takeover and a restore all begin with it.

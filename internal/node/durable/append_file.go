@@ -168,6 +168,11 @@ func (f *AppendFile) Run(ctx context.Context, reportResult func(error)) {
 	_ = f.writer.RunWrite(f.path, f.closeFile) // Everything that was written has been flushed.
 }
 
+// Flush saves the queued frames, for a caller that does not Run. It keeps no descriptor open.
+func (f *AppendFile) Flush() error {
+	return f.writer.RunWrite(f.path, func() error { return errors.Join(f.flushQueue(), f.closeFile()) })
+}
+
 func (f *AppendFile) closeFile() (err error) {
 	if f.file != nil {
 		err, f.file = f.file.Close(), nil
