@@ -19,6 +19,7 @@ import (
 	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/authority/logclient"
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/durable"
@@ -56,6 +57,7 @@ type Archive struct {
 	// mirrorChanges, by URI, and mirrorTrust hold what the mirror has read since the last round. A withdrawal has no content.
 	mirrorChanges map[string][]byte
 	mirrorTrust   *api.Trust
+	mirrorChanged chan struct{}
 
 	// Run owns the remaining fields.
 	networks map[uint32]*network
@@ -68,7 +70,9 @@ type Archive struct {
 
 // New returns an Archive that does nothing until Run.
 func New(options Options) *Archive {
-	return &Archive{options: options, mirrorChanges: map[string][]byte{}, networks: map[uint32]*network{}}
+	return &Archive{
+		options: options, mirrorChanges: map[string][]byte{}, mirrorChanged: make(chan struct{}, 1), networks: map[uint32]*network{},
+	}
 }
 
 // ObserveMirror receives each update of the cache's mirror, in order. It does not block.
@@ -79,6 +83,7 @@ func (a *Archive) ObserveMirror(changes []publication.Change, trust *api.Trust) 
 		a.mirrorChanges[change.URI] = change.Content
 	}
 	a.mirrorTrust = trust
+	notify.Send(a.mirrorChanged)
 }
 
 // Run keeps the archive and the repository current until ctx ends.
@@ -89,9 +94,14 @@ func (a *Archive) Run(ctx context.Context) {
 			return
 		}
 	}
-	for ok := true; ok; ok = clock.Sleep(ctx, interval) {
+	for ctx.Err() == nil {
 		if err := a.runRound(ctx); ctx.Err() == nil {
 			a.options.ObserveFailure(err)
+		}
+		select {
+		case <-a.mirrorChanged:
+		case <-time.After(interval):
+		case <-ctx.Done():
 		}
 	}
 	a.takeMirrorChanges()
