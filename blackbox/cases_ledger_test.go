@@ -169,7 +169,7 @@ var ledgerCases = []faultCase{
 		endClaim := l.startClaim(claimQuarantined, "a")
 		l.writeFile("nodes/ca-64500/config.toml", original)
 		l.restoreBackup("ca:64500", authorityFilesOfA)
-		l.expectAlarm("router_decommissioned")
+		l.expectAlarm("config_differs")
 		l.expectState("a decommissioned router stops signing", "d", uncoveredPrefix, stateUnsigned, 10*l.Cycle)
 		l.sleepCycles(1)
 		l.claimRevocations(skis...)

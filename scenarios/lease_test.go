@@ -199,8 +199,11 @@ func TestStandbyWithOutdatedROAsWarnsAndKeepsThePublishedOnes(t *testing.T) {
 	m.waitForAlarm(standby.node, "config_differs")
 	require.NoError(t, m.supervisor.KillNodes(t.Context(), m.node))
 	testutil.WaitForSuccess(t, labTimeout, standby.checkActive)
-	require.Contains(t, m.waitForAlarm(standby.node, "config_differs").Text, "until a reload")
+	require.Contains(t, m.waitForAlarm(standby.node, "config_differs").Text, "withdraw the ROA 10.2.0.128/25")
 	require.Equal(t, []uint32{64502}, listPublishedOrigins(m, netip.MustParsePrefix("10.2.0.128/25")))
 	require.NoError(t, standby.reloadConfig())
+	require.Equal(t, initialCount+1, m.getCacheStatus().ROACount)
+	labtest.RunJSON(t, nil, "ca", "apply-config", standby.node.APIAddress,
+		"--server", standby.node.APIAddress, "--credentials", m.GetOperatorDirectory(64502))
 	m.waitForROACount(initialCount)
 }

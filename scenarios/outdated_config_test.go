@@ -52,7 +52,7 @@ func TestOutdatedConfigurationKeepsARouterEnrolled(t *testing.T) {
 			require.NoError(t, outdated.reloadConfig())
 			routerList := testutil.Must(first.newPublicationClient().GetRouterList(t.Context()))
 			require.Contains(t, routerList.Routers, api.EnrolledRouter{ASN: 64502, Name: "r4", Reporting: true})
-			require.Contains(t, outdated.waitForAlarm(outdated.node, "router_not_configured").Text, "r4")
+			require.Contains(t, outdated.waitForAlarm(outdated.node, "config_differs").Text, "decommission router r4")
 			outdated.waitForKeyState(ski, api.KeyActive)
 
 			var rollover api.Rollover

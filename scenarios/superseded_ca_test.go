@@ -96,7 +96,7 @@ func TestStandbyWithAnOlderConfigurationGivesADecommissionedRouterNoKey(t *testi
 	for _, key := range keys {
 		require.Equal(t, api.KeyRevoked, key.State)
 	}
-	require.Contains(t, p.standby.waitForAlarm(p.standby.node, "router_decommissioned").Text, "r4")
+	require.Contains(t, p.standby.waitForAlarm(p.standby.node, "config_differs").Text, "enrol router r4")
 
 	// Both a later request and a reload that adds the table enrol the router again.
 	result := p.runAtBoth("rollover", "start", "r4", "--wait")

@@ -65,6 +65,10 @@ func RestoreBackup(settings *Config, backupPath string, data []byte) error {
 	}
 	err = errors.Join(durable.CreateMissingFile(settings.KeyFile.String(), content.Key, 0o600),
 		durable.CreateMissingFile(settings.CertificateFile.String(), content.Certificate, 0o644))
+	// The restored configuration is not an edit of the one that a kept data directory has applied.
+	if removeErr := os.Remove(filepath.Join(settings.DataDirectory.String(), AppliedVersionFileName)); !errors.Is(removeErr, fs.ErrNotExist) {
+		err = errors.Join(err, removeErr)
+	}
 	if directory := settings.MembersDirectory.String(); directory != "" {
 		err = errors.Join(err, durable.CreateDirectory(directory, 0o755))
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 
-	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca/lease"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/node/api"
@@ -71,7 +70,6 @@ func (n *Node) observeLease(response api.LeaseResponse, err error) {
 	n.keyRollover.observeLease(response, err)
 	if err == nil {
 		n.Daemon.Alarms.CheckReplicaList(len(n.Settings.Repository), response.ReplicaCount)
-		n.roaChanges.ObserveEpoch(max(response.Epoch, response.Lease.Epoch))
 	}
 	if isForbidden := httpapi.GetStatus(err) == http.StatusForbidden; isForbidden || err == nil {
 		n.isUncertified.Store(isForbidden)
@@ -103,24 +101,17 @@ func (n *Node) runStandby(ctx context.Context) error {
 	n.Daemon.Mux.HandleFunc("/v1/", httpapi.AllowRead, func(writer http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteError(writer, httpapi.Errorf(http.StatusConflict, "%s", describeStandby()))
 	})
-	n.SetReloadHook(func(reloaded *LoadedConfig) error {
-		n.SetRouterList(reloaded.Routers)
-		return nil
-	})
-	n.wasStandby = true
-	tasks := []func(context.Context) error{
-		n.compareWithActive, n.followLedger, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations,
+	n.SetReloadHook(func(*LoadedConfig) error { return nil })
+	tasks := []func(context.Context) error{n.followLedger, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations}
+	if n.role.OpenStandby != nil {
+		roleTasks, err := n.role.OpenStandby(ctx, n)
+		if err != nil {
+			return err
+		}
+		tasks = append(tasks, roleTasks...)
 	}
 	if n.role.RunStandby != nil {
 		tasks = append(tasks, func(ctx context.Context) error { return n.role.RunStandby(ctx, n) })
 	}
 	return n.Daemon.Run(ctx, tasks...)
-}
-
-// compareWithActive checks once per cycle that the standby has the configuration of the active CA.
-func (n *Node) compareWithActive(ctx context.Context) error {
-	for clock.Sleep(ctx, n.Settings.Cycle.Duration()) {
-		_ = n.Publisher.CompareInputs(ctx) // runLease raises the alarm for an unreachable repository.
-	}
-	return nil
 }

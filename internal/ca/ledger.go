@@ -53,7 +53,11 @@ func CheckJustification(justification api.Justification) error {
 func (n *Node) CommitRequest(ctx context.Context, entry ledger.Entry) error {
 	ctx, cancel := context.WithTimeout(ctx, RecordTimeout)
 	defer cancel()
-	err := n.Ledger.Commit(ctx, entry)
+	return ExplainCommitError(n.Ledger.Commit(ctx, entry))
+}
+
+// ExplainCommitError adds the HTTP status to the result of committing an operator's request.
+func ExplainCommitError(err error) error {
 	refusal, isRefusal := errors.AsType[*ledger.Refusal](err)
 	switch {
 	case err == nil:

@@ -1,56 +1,42 @@
 package ca
 
 import (
-	"maps"
-	"slices"
 	"time"
+
+	"pathseal.example/pathseal/internal/authority/memberlog"
 )
+
+// AppliedVersionFileName, in a member's data directory, holds the version of the configuration that the host last applied.
+const AppliedVersionFileName = "applied.json"
 
 // LoadedConfig is everything that a reload replaces. It is immutable.
 type LoadedConfig struct {
 	*Config
-	// reloadRemovals holds, by router name, when a reload of this process removed its table.
-	reloadRemovals map[string]time.Time
-	// ReloadAdditions holds, by router name, the ledger's position when a reload of this process added its table.
-	ReloadAdditions map[string]uint64
-	// ReloadFreezePosition is the ledger's position when a reload of this process last changed Freeze.
-	ReloadFreezePosition uint64
+	// Version is what the file and its roa_file say about the member's state.
+	Version memberlog.Version
 }
 
-// RouterRemoval ends an enrolment that began before Time. The absence of a [[router]] table does not,
+// RouterRemoval decommissions a router, also at a start. The absence of a [[router]] table does not,
 // because the configuration may be older than the enrolment.
 type RouterRemoval struct {
 	Name string    `toml:"name"`
 	Time time.Time `toml:"time"`
 }
 
-// recordReload records the routers that a reload from previous adds and removes, with those of earlier reloads.
-func (s *LoadedConfig) recordReload(previous *LoadedConfig, ledgerPosition uint64, now time.Time) {
-	s.reloadRemovals = map[string]time.Time{}
-	s.ReloadAdditions = map[string]uint64{}
-	maps.Copy(s.reloadRemovals, previous.reloadRemovals)
-	maps.Copy(s.ReloadAdditions, previous.ReloadAdditions)
-	s.ReloadFreezePosition = previous.ReloadFreezePosition
-	if s.Freeze != previous.Freeze {
-		s.ReloadFreezePosition = ledgerPosition
-	}
-	wasListed := map[string]bool{}
-	for _, router := range previous.Routers {
-		s.reloadRemovals[router.Name] = now
-		wasListed[router.Name] = true
-	}
-	for _, router := range s.Routers {
-		delete(s.reloadRemovals, router.Name)
-		if !wasListed[router.Name] {
-			s.ReloadAdditions[router.Name] = ledgerPosition
+// newLoadedConfig leaves Version.ROAs to loadPayloads.
+func newLoadedConfig(settings *Config) *LoadedConfig {
+	version := memberlog.Version{Freeze: settings.Freeze}
+	for _, router := range settings.Routers {
+		if router.ASN == settings.ASN {
+			router.ASN = 0
 		}
-	}
-}
-
-// IsRemovedSince reports whether the configuration has removed a router that was enrolled at enrolledAt.
-func (s *LoadedConfig) IsRemovedSince(routerName string, enrolledAt time.Time) bool {
-	return !s.reloadRemovals[routerName].Before(enrolledAt) ||
-		slices.ContainsFunc(s.RemovedRouters, func(removal RouterRemoval) bool {
-			return removal.Name == routerName && !removal.Time.Before(enrolledAt)
+		version.Routers = append(version.Routers, memberlog.Router{
+			Name: router.Name, Address: router.Address, ASN: router.ASN, StandardRTR: router.StandardRTR, External: router.External,
 		})
+	}
+	version.Routers = memberlog.SortRouters(version.Routers)
+	for _, removal := range settings.RemovedRouters {
+		version.Removals = append(version.Removals, memberlog.Removal(removal))
+	}
+	return &LoadedConfig{settings, version}
 }

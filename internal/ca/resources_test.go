@@ -83,7 +83,7 @@ func TestRestoredCAKeepsROAsThatItsFileLacks(t *testing.T) {
 	f.waitForAlarm("config_differs")
 	f.waitUntilIdle()
 	require.True(t, hasROAFor(f.fabric.validateMirror(), testPrefix))
-	require.NoError(t, f.reloadMember())
+	f.applyConfig()
 	f.waitUntil("the ROA is withdrawn", func() bool { return !hasROAFor(f.fabric.validateMirror(), testPrefix) })
 }
 

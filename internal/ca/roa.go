@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"strconv"
 
+	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/rpki"
@@ -57,7 +58,7 @@ func (f *loadedFiles) loadPayloads() (err error) {
 		}
 		payloads = append(payloads, payload)
 	}
-	f.payloads = publisher.SortPayloads(payloads)
+	f.Version.ROAs = memberlog.SortPayloads(payloads)
 	return nil
 }
 
@@ -66,12 +67,12 @@ func (f *loadedFiles) checkROAs() error {
 	if f.blankROAFileError != nil {
 		return f.blankROAFileError
 	}
-	for _, payload := range f.payloads {
+	for _, payload := range f.Version.ROAs {
 		if !f.issuer.Certificate.Resources.ContainsPrefix(payload.Prefix) {
 			return config.InputErrorf("ROA prefix %s is outside the resources of %s", payload.Prefix, f.CertificateFile)
 		}
 	}
-	if err := publisher.CheckPayloads(f.payloads); err != nil {
+	if err := publisher.CheckPayloads(f.Version.ROAs); err != nil {
 		return config.InputErrorf("[[roa]] and roa_file: %w", err)
 	}
 	return nil

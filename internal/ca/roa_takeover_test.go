@@ -3,7 +3,6 @@ package ca_test
 import (
 	"net/netip"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -105,23 +104,6 @@ func TestReloadAcceptsACertificateFileThatIsOlderThanThePublishedOne(t *testing.
 	require.NoError(t, f.reloadMember())
 }
 
-func TestConfiguredFreezeThatIsCommittedAfterItsRemovalIsLifted(t *testing.T) {
-	f := startFixture(t, 1, nil)
-	f.replica.stopDaemon()
-	f.memberSettings.Freeze = true
-	require.NoError(t, f.reloadMember())
-	statePath := filepath.Join(f.member.getDataDirectory(), "routers.json")
-	stateBeforeCommit := testutil.Must(os.ReadFile(statePath))
-	f.replica.startDaemon()
-	f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its ledger entries follow that of the freeze.
-	f.member.stopDaemon()
-	require.NoError(t, os.WriteFile(statePath, stateBeforeCommit, 0o600))
-	f.memberSettings.Freeze = false
-	f.member.startDaemon()
-	f.waitUntilIdle()
-	require.False(t, queryMember[api.Freeze](f, api.PathFreeze).Frozen)
-}
-
 func TestCAThatTakesTheLeaseBackIgnoresAnUnchangedReloadAndRestart(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	lastHolder := f.recoverWithoutLastHolder()
@@ -164,6 +146,7 @@ func TestCAThatTakesTheLeaseBackIgnoresAnEditLoadedAtAStart(t *testing.T) {
 			f.memberSettings.ROAs = nil
 			f.member.startDaemon()
 			f.waitUntilIdle()
+			require.NoError(t, f.reloadMember())
 			f.waitUntil("the point has no ROA", func() bool { return !hasROAFor(f.fabric.validateMirror(), specificPrefix) })
 			f.member.replaceDisk("")
 			f.member.startDaemon()

@@ -40,18 +40,13 @@ type process struct {
 	keys   *keyRing
 	// objectKeys has a key ready before the standby takes over.
 	objectKeys *publisher.ObjectKeySource
-	roaChanges publisher.ROAChanges
 	tlsWriter  durable.TimeoutWriter
 	// wasActive means that the process has held the lease.
 	wasActive atomic.Bool
-	// wasStandby means that it has waited for another process's lease.
-	wasStandby bool
 }
 
 // Node is what the trust anchor and a member share, for one period as active or as standby CA.
 type Node struct {
-	// HasLostWrites means that this host's files are newer than what a recovery has left in the repository.
-	HasLostWrites atomic.Bool
 	*process
 	Daemon        *daemon.Daemon
 	Repository    *publication.Client
@@ -64,8 +59,7 @@ type Node struct {
 // loadedFiles is the configuration file with the files that it names. It is immutable.
 type loadedFiles struct {
 	*LoadedConfig
-	issuer   *rpki.Issuer
-	payloads []publisher.Payload
+	issuer *rpki.Issuer
 	// blankROAFileError refuses a reload. A CA that starts with it keeps its published ROAs.
 	blankROAFileError error
 }
@@ -76,6 +70,8 @@ type Role struct {
 	Run func(context.Context, *Node) error
 	// RunStandby, if set, is a further task of a process without the lease.
 	RunStandby func(context.Context, *Node) error
+	// OpenStandby, if set, runs before the tasks of a process without the lease. It sets the reload hook, and returns further tasks.
+	OpenStandby func(context.Context, *Node) ([]func(context.Context) error, error)
 	// IsCertificateSerial is publisher.Options.IsCertificateSerial.
 	IsCertificateSerial func(serial string) bool
 }
@@ -151,21 +147,10 @@ func (n *Node) openPublisher() error {
 		Client: n.Repository, Issuer: files.issuer, Cycle: cycle, ManifestLifetime: n.Settings.ManifestLifetime.Duration(),
 		ReadBackInterval: max(rollover.ReadBackCycles*cycle, time.Minute), Alarms: n.Daemon.Alarms, State: state, SaveState: file.SaveState,
 		ObjectKeys:          n.objectKeys,
-		HasLostWrites:       &n.HasLostWrites,
-		ROAChanges:          &n.roaChanges,
 		PrepareIssuers:      n.keys.refreshIssuers,
-		KeepsPublishedROAs:  n.wasStandby || files.blankROAFileError != nil,
 		IsCertificateSerial: n.role.IsCertificateSerial,
 	})
-	n.SetRouterList(files.Routers)
-	n.setROAs(files)
 	return err
-}
-
-func (n *Node) setROAs(files *loadedFiles) {
-	if !files.TrustAnchor {
-		n.Publisher.SetROAs(files.payloads)
-	}
 }
 
 // GetIssuer returns the CA's current key and certificate.
@@ -224,7 +209,7 @@ func loadFiles(configPath string) (*loadedFiles, error) {
 	if err != nil {
 		return nil, err
 	}
-	files := &loadedFiles{LoadedConfig: &LoadedConfig{Config: settings}, issuer: issuer}
+	files := &loadedFiles{LoadedConfig: newLoadedConfig(settings), issuer: issuer}
 	return files, files.loadPayloads()
 }
 
@@ -247,13 +232,11 @@ func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
 		if err := files.checkResources(); err != nil && (isFileNewer || published.checkResources() != nil) {
 			return err
 		}
-		files.recordReload(n.files.Load().LoadedConfig, n.Ledger.GetView().Position, time.Now())
 		if err := apply(files.LoadedConfig); err != nil {
 			return err
 		}
 		n.files.Store(files)
 		n.keys.setStored(files.issuer, files.CertificateFile.String())
-		n.setROAs(files)
 		return nil
 	})
 }
@@ -264,18 +247,6 @@ func (c *Config) selectFixedSettings() Config {
 		Common: c.Common, TrustAnchor: c.TrustAnchor, ASN: c.ASN, Repository: c.Repository, KeyFile: c.KeyFile,
 		EventLogFile: c.EventLogFile, ManifestLifetime: c.ManifestLifetime, MembersDirectory: c.MembersDirectory,
 	}
-}
-
-// SetRouterList publishes the routers whose reports the gates wait for.
-func (n *Node) SetRouterList(routers []RouterConfig) {
-	if n.Settings.TrustAnchor {
-		return
-	}
-	var routerList []api.EnrolledRouter
-	for _, router := range routers {
-		routerList = append(routerList, api.EnrolledRouter{ASN: n.Settings.ASN, Name: router.Name, Reporting: router.IsReporting()})
-	}
-	n.Publisher.SetRouterList(routerList)
 }
 
 // GetEnrolmentSKI identifies the CA's enrolment. If it changes, the earlier certificates are void.

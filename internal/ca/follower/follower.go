@@ -4,9 +4,7 @@ package follower
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -40,9 +38,6 @@ type View struct {
 	ClockOffset time.Duration
 	// IsRead means that the repository has answered this process.
 	IsRead bool
-	// IsProvisional means that State holds only this process's entries, because a replica runs a release
-	// without a ledger. It ends when they have been appended to the ledger.
-	IsProvisional bool
 }
 
 // Follower is safe for concurrent use.
@@ -56,7 +51,7 @@ type Follower struct {
 	latest     publication.LedgerCopy
 	view       View
 	// unrestored holds the copies from earlier epochs whose lost entries have not been appended again.
-	// Until they are, the view stays at the first of them, whose Epoch is 0 if it is provisional.
+	// Until they are, the view stays at the first of them.
 	unrestored []publication.LedgerCopy
 	// unverified holds the federation's lost key revocations that the repository has refused. It accepts one that a later key of the
 	// trust anchor has signed only after that key's succession. Until then the cache file keeps the earlier epoch.
@@ -88,40 +83,6 @@ func (f *Follower) SetRepository(repository Repository) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.repository = repository
-	if !f.view.IsProvisional {
-		return
-	}
-	provisional := &f.latest
-	if len(f.unrestored) > 0 {
-		provisional = &f.unrestored[0]
-	}
-	provisional.State = dropReversibleEntries(provisional.State)
-	provisional.Position = provisional.State.GetPosition()
-	f.updateView()
-}
-
-// dropReversibleEntries returns a provisional state without what another CA may have undone. The CA derives those decisions
-// from the member record again, a freeze as part of its import.
-func dropReversibleEntries(provisional *ledger.State) *ledger.State {
-	entries, _ := provisional.ListEntries(ledger.Query{}, math.MaxInt)
-	return new(ledger.State).ApplyEntries(slices.DeleteFunc(entries, func(entry ledger.Entry) bool {
-		return entry.IsReversible() || entry.Kind == ledger.KindHistoryImported
-	})...)
-}
-
-// ExtendProvisionalEmergencies applies ledger.Entry.ExtendEmergency to the provisional revocation of each key in acknowledgements.
-func (f *Follower) ExtendProvisionalEmergencies(acknowledgements map[model.SKI]time.Time) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if !f.view.IsProvisional || f.latest.Epoch != 0 {
-		return
-	}
-	entries, _ := f.latest.State.ListEntries(ledger.Query{}, math.MaxInt)
-	for index := range entries {
-		entries[index].ExtendEmergency(acknowledgements[entries[index].SKI])
-	}
-	f.latest.State = new(ledger.State).ApplyEntries(entries...)
-	f.updateView()
 }
 
 // GetView returns the current view.
@@ -151,8 +112,6 @@ func (f *Follower) updateCopy(ctx context.Context, wait time.Duration) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch {
-	case errors.Is(err, publication.ErrNoLedger) && f.latest.Epoch == 0:
-		f.latest.State = f.view.State
 	case err != nil:
 		return err
 	case read.Epoch == f.latest.Epoch && read.Position >= f.latest.Position:
@@ -165,9 +124,7 @@ func (f *Follower) updateCopy(ctx context.Context, wait time.Duration) error {
 	default:
 		return nil // A concurrent read has returned more.
 	}
-	if err == nil {
-		f.view.ClockOffset = time.Until(read.Time)
-	}
+	f.view.ClockOffset = time.Until(read.Time)
 	f.updateView()
 	return nil
 }
@@ -183,7 +140,6 @@ func (f *Follower) updateView() {
 	f.view.Position = f.latest.Position
 	f.view.LastEntryPosition = f.latest.State.GetPosition()
 	f.view.IsRead = true
-	f.view.IsProvisional = shown.Epoch == 0
 	if !previous.IsRead || f.view.GetPosition() != previous.GetPosition() || f.view.CountEntries() != previous.CountEntries() {
 		close(f.changed)
 		f.changed = make(chan struct{})
@@ -259,7 +215,7 @@ func (f *Follower) dropRestoredCopies() {
 	isTemporary := func(refusal *ledger.Refusal) bool {
 		return refusal != nil && refusal.Code != ledger.CodeForbidden && refusal.Code != ledger.CodeRevoked
 	}
-	for len(f.unrestored) > 0 && f.unrestored[0].Epoch != 0 {
+	for len(f.unrestored) > 0 {
 		restored, refusals := f.simulateRestoration(f.unrestored[0].State, f.latest.State)
 		if restored.CountEntries() != f.latest.State.CountEntries() || slices.ContainsFunc(refusals, isTemporary) {
 			return
@@ -322,14 +278,6 @@ func (f *Follower) Synchronize(ctx context.Context) error {
 func (f *Follower) Append(ctx context.Context, entries ...ledger.Entry) ([]*ledger.Refusal, error) {
 	f.mutex.Lock()
 	repository := f.repository
-	if f.view.IsProvisional && f.latest.Epoch == 0 {
-		defer f.mutex.Unlock()
-		var refusals []*ledger.Refusal
-		f.latest.State, refusals = f.latest.State.AppendEntries(f.writer, time.Now(), entries...)
-		f.latest.Position = f.latest.State.GetPosition()
-		f.updateView()
-		return refusals, nil
-	}
 	f.mutex.Unlock()
 	if err := f.restoreEntries(ctx); err != nil {
 		return nil, err
@@ -372,8 +320,6 @@ func (f *Follower) Run(ctx context.Context, cycle model.Cycle, hasLease func() b
 			wait = 0
 			clock.Sleep(ctx, backOff.NextBackOff())
 			continue
-		case latest.Epoch == 0:
-			clock.Sleep(ctx, min(cycle.PollInterval(), 5*time.Second))
 		case len(unverified) > 0:
 			observeSave(fmt.Errorf("the repository has lost the federation's revocation of key %s and does not accept its signature yet; "+
 				"start the trust anchor, or revoke the key again", unverified[0].SKI))

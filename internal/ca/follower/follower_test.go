@@ -95,19 +95,6 @@ func TestRestartedCAAppendsLostEntriesFromADamagedFile(t *testing.T) {
 	require.True(t, isQuarantined(repository.state, "r1") && isQuarantined(repository.state, "r2"))
 }
 
-func TestEntriesFromBeforeTheLedgerExistsAreAppendedLater(t *testing.T) {
-	repository := &mockRepository{}
-	f := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
-	quarantineRouter(t, f, "r1")
-	require.True(t, f.GetView().IsProvisional && isQuarantined(f.GetView().State, "r1"))
-	repository.loseEntries()
-	require.NoError(t, f.Synchronize(t.Context()))
-	require.True(t, isQuarantined(repository.state, "r1"))
-
-	repository.epoch = 0
-	require.ErrorIs(t, f.Synchronize(t.Context()), publication.ErrNoLedger, "a ledger that has existed cannot be replaced by a local one")
-}
-
 func TestOutdatedCopyRepeatsNoLiftedQuarantine(t *testing.T) {
 	repository := &mockRepository{epoch: 1, state: &ledger.State{}}
 	active := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
@@ -120,31 +107,6 @@ func TestOutdatedCopyRepeatsNoLiftedQuarantine(t *testing.T) {
 		require.NoError(t, f.Synchronize(t.Context()))
 		require.False(t, isQuarantined(repository.state, "r1"))
 		require.Equal(t, 2, repository.state.CountEntries())
-	}
-}
-
-func TestProvisionalDecisionThatAnotherCACanUndoEndsWithTheLease(t *testing.T) {
-	for _, isLedgerStarted := range []bool{false, true} {
-		repository := &mockRepository{}
-		f := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
-		quarantineRouter(t, f, "r1")
-		for _, entry := range []ledger.Entry{
-			{Kind: ledger.KindKeyRevoked, SKI: model.SKI{1}, Cause: ledger.CauseEmergency}, {Kind: ledger.KindHistoryImported},
-		} {
-			entry.Member = testASN
-			require.NoError(t, f.Commit(t.Context(), entry))
-		}
-		if isLedgerStarted {
-			repository.loseEntries()
-			require.NoError(t, f.updateCopy(t.Context(), 0))
-		}
-		f.SetRepository(repository)
-		require.NoError(t, f.Synchronize(t.Context()))
-		view := f.GetView()
-		require.Equal(t, !isLedgerStarted, view.IsProvisional)
-		require.False(t, isQuarantined(view.State, "r1"))
-		require.False(t, view.GetMember(testASN).HistoryImport.IsSet(), "the CA would take its schedule's state from this view")
-		require.True(t, view.IsKeyRevoked(testASN, model.SKI{1}))
 	}
 }
 

@@ -81,8 +81,6 @@ type Keeper struct {
 	mutex   sync.Mutex
 	options Options
 	role    role
-	// lostEpoch is the result of GetLostEpoch.
-	lostEpoch uint64
 	// recovered is State.Lease.
 	recovered api.Lease
 	saveError error
@@ -169,14 +167,6 @@ func (k *Keeper) WaitForLease(ctx context.Context) (isTakeover bool) {
 		return k.role.isHolder()
 	})
 	return isTakeover
-}
-
-// GetLostEpoch returns the earlier epoch as whose last holder this process has regained the lease from a later one, or 0.
-// The repository may have lost that epoch's last writes.
-func (k *Keeper) GetLostEpoch() uint64 {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return k.lostEpoch
 }
 
 // Confirm returns nil if the repository grants the lease to a request that is sent after this call.
@@ -339,13 +329,6 @@ func (k *Keeper) applyResult(response api.LeaseResponse, err error, now time.Tim
 	// After a recovery of the repository, a holder can regain the lease before it learns that it had lost it.
 	wasInterrupted := k.role.isHolder() && response.Granted && response.Predecessor.Compare(k.response.Lease.LeaseID) > 0
 	wasStandby := k.role == roleStandby
-	if !k.role.isHolder() || wasInterrupted {
-		isGrantedAtOnce := response.Granted && !wasStandby && (k.response.Version == 0 || wasInterrupted)
-		k.lostEpoch = 0
-		if isGrantedAtOnce && response.Predecessor.Epoch > k.request.Previous.Epoch {
-			k.lostEpoch = k.request.Previous.Epoch
-		}
-	}
 	k.role = k.selectRole(response, wasInterrupted)
 	k.response = response
 	k.answeredAt = now

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"reflect"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -48,17 +49,6 @@ func TestBlockedEventLogFailsAndKeepsItsEvents(t *testing.T) {
 		require.Eventually(t, func() bool { return !log.writer.IsBusy() }, time.Minute, time.Millisecond)
 		_ = log.appendEvents(nil) // A pipe cannot be flushed.
 	}
-}
-
-func TestReloadThatTimesOutIsNeverApplied(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := &member{inputs: make(chan memberInput, 1)}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		require.ErrorIs(t, m.replaceConfig(ctx, &ca.LoadedConfig{}), context.DeadlineExceeded)
-		(<-m.inputs).apply(time.Now())
-		require.Nil(t, m.loaded)
-	})
 }
 
 // grantingRepository grants every request for the lease.
@@ -112,4 +102,12 @@ func TestRolloverListOfANewHolderWaitsForItsRouters(t *testing.T) {
 	go func() { _ = httpapi.Serve(t.Context(), listener, m.Daemon.Mux, slog.New(slog.DiscardHandler)) }()
 	require.NoError(t, client.Get(t.Context(), listener.Addr().String()+api.PathRollovers, nil))
 	require.True(t, readLocked(m, func() bool { return m.recovered }), "the response preceded the read-back")
+}
+
+// newEmptyNode allocates the unexported part of a ca.Node too, which otherwise only a running CA has.
+func newEmptyNode() *ca.Node {
+	node := &ca.Node{}
+	field := reflect.ValueOf(node).Elem().FieldByName("process")
+	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.New(field.Type().Elem()))
+	return node
 }

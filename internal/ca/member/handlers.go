@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/ledger"
@@ -101,7 +102,7 @@ func (m *member) submitRequest(request *http.Request, apply func(actor string, n
 	deadline := time.Now().Add(ca.RecordTimeout)
 	m.waitForRecovery(ctx)
 	var refusal error
-	err := m.submitInput(ctx, func(now time.Time) {
+	err := m.saveInput(ctx, func(now time.Time) {
 		if ctx.Err() == nil {
 			refusal = apply(httpapi.GetCaller(request).String(), now)
 		}
@@ -241,10 +242,7 @@ func (m *member) handleKeyRevocation(request *http.Request, input api.KeyRevocat
 	}
 	if recorded, _ := m.Ledger.GetView().GetKey(entry.Member, entry.SKI); recorded.Cause != ledger.CauseEmergency ||
 		!input.SuspectedAt.IsZero() {
-		err = m.CommitRequest(request.Context(), entry)
-	}
-	if err == nil && m.Ledger.GetView().IsProvisional { // Only the member record makes the entry durable.
-		err = m.submitRequest(request, func(string, time.Time) error { return nil }, nil)
+		err = m.log.commitRequest(request.Context(), authority.Event{Entry: entry})
 	}
 	if err != nil || key == nil {
 		recorded, _ := m.Ledger.GetView().GetKey(entry.Member, entry.SKI)

@@ -27,7 +27,7 @@ const alarmHistoryNotImported = "history_not_imported"
 func (m *member) importHistory(ctx context.Context) error {
 	cycle := m.Settings.Cycle.Duration()
 	isComplete := false
-	isPending := func() bool { return m.recovered && (!m.isHistoryImported() || !isComplete && !m.view.IsProvisional) }
+	isPending := func() bool { return m.recovered && (!m.isHistoryImported() || !isComplete) }
 	for ctx.Err() == nil {
 		if !m.waitUntil(ctx, time.Hour, isPending) {
 			continue
@@ -51,7 +51,7 @@ func (m *member) importHistory(ctx context.Context) error {
 func (m *member) appendHistory(ctx context.Context) error {
 	m.mutex.Lock()
 	emergencySKIs := m.history.ListEmergencyKeys()
-	freeze := m.freeze
+	freeze := m.releasedFreeze
 	basis := m.view.Position
 	m.mutex.Unlock()
 	entries := convertHistory(m.buildHistory(), emergencySKIs)
@@ -60,11 +60,10 @@ func (m *member) appendHistory(ctx context.Context) error {
 			Kind: ledger.KindFrozen, Member: m.Settings.ASN, Basis: basis, OccurredAt: freeze.ChangedAt, Imported: true,
 		})
 	}
-	refusals, err := m.Ledger.Append(ctx, entries...)
-	if err := cmp.Or(err, findFailure(refusals)); err != nil {
+	if err := m.log.commitEntries(ctx, entries...); err != nil {
 		return err
 	}
-	return m.Ledger.Commit(ctx, ledger.Entry{Kind: ledger.KindHistoryImported, Member: m.Settings.ASN})
+	return m.log.commitEntries(ctx, ledger.Entry{Kind: ledger.KindHistoryImported, Member: m.Settings.ASN})
 }
 
 // convertHistory returns the ledger entries for history, marked as the member's word.

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -19,11 +18,8 @@ func (m *member) completeImport(ctx context.Context) (isComplete bool, err error
 	m.mutex.Unlock()
 	omitted := listOmittedEntries(recorded, m.buildHistory(), emergencySKIs)
 	entries := excludeRetiringRouters(recorded, omitted, m.Repository.EstimateTime().Add(-2*m.Settings.Cycle.Duration()))
-	if len(entries) > 0 {
-		refusals, err := m.Ledger.Append(ctx, entries...)
-		if err := cmp.Or(err, findFailure(refusals)); err != nil {
-			return false, err
-		}
+	if err := m.log.commitEntries(ctx, entries...); err != nil {
+		return false, err
 	}
 	return len(entries) == len(omitted), nil
 }

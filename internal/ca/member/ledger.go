@@ -11,26 +11,28 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// actorConfiguration is the actor of a decision that the configuration file makes.
-const actorConfiguration = "configuration"
-
-// readLedger takes the view that the rest of a commit uses. It requires the mutex.
-func (m *member) readLedger() {
+// readDecisions takes the state and the view of the ledger that the rest of a commit uses. It requires the mutex.
+func (m *member) readDecisions() {
 	view := m.Ledger.GetView()
 	if view.State != m.view.State {
 		m.ledger = rollover.NewLedger(view.State, m.Settings.ASN)
 	}
 	m.view = view
-	m.applyRecordedFreeze()
+	m.state, _ = m.log.getState()
+	if m.isHistoryImported() {
+		m.releasedFreeze = releasedFreeze{}
+	}
 }
 
-// watchLedger runs the event loop after each change of the ledger.
-func (m *member) watchLedger(ctx context.Context) error {
+// watchDecisions runs the event loop after each change of the log or the ledger.
+func (m *member) watchDecisions(ctx context.Context) error {
 	for {
-		_, changed := m.Ledger.WatchView()
+		_, logChanged := m.log.WatchView()
+		_, ledgerChanged := m.Ledger.WatchView()
 		m.queueInput(ctx, func(time.Time) {})
 		select {
-		case <-changed:
+		case <-logChanged:
+		case <-ledgerChanged:
 		case <-ctx.Done():
 			return nil
 		}
@@ -49,12 +51,8 @@ func (m *member) isHistoryImported() bool {
 	return m.ledger.GetMember(m.ledger.Member).HistoryImport.IsSet()
 }
 
-// reconcileLedger passes each decision that the ledger lacks to the entry writer.
-func (m *member) reconcileLedger() {
-	if !m.recovered {
-		return
-	}
-	var entries []ledger.Entry
+// listEntries returns each decision that the ledger lacks.
+func (m *member) listEntries() (entries []ledger.Entry) {
 	for _, name := range slices.Sorted(maps.Keys(m.routers)) {
 		for _, entry := range m.routers[name].machine.ListEntries(m.ledger) {
 			entry.Imported = !m.isHistoryImported() && !entry.OccurredAt.IsZero() && entry.OccurredAt.Before(m.startedAt)
@@ -66,7 +64,7 @@ func (m *member) reconcileLedger() {
 			}
 		}
 	}
-	m.entries.setEntries(slices.Concat(entries, m.listEnrolmentEntries(), m.listFreezeEntries(), m.listAbandonedEmergencies()))
+	return append(entries, m.listAbandonedEmergencies()...)
 }
 
 // listAbandonedEmergencies returns the end of each emergency whose router is unknown to this CA and has no published key.
@@ -80,23 +78,6 @@ func (m *member) listAbandonedEmergencies() (entries []ledger.Entry) {
 		}
 	}
 	return entries
-}
-
-// getPublicationPrerequisite makes a scheduled revocation follow its ledger entry, so that no view takes it for an
-// emergency. It returns nil if there is none, or if the publication is urgent.
-func (m *member) getPublicationPrerequisite(routers []*managedRouter) (recorded <-chan struct{}) {
-	for _, router := range routers {
-		for _, key := range router.machine.Keys {
-			switch {
-			case key.IsAcknowledged():
-			case key.RevokedBy.Emergency || router.machine.HasEmergency():
-				return nil
-			case key.State == api.KeyRevoked && !m.ledger.IsKeyRevoked(m.ledger.Member, key.SKI):
-				recorded = m.entries.watchAttempt()
-			}
-		}
-	}
-	return recorded
 }
 
 // withholdUnrecordedFinish returns r, which may be nil. An emergency stays in api.PhasePurge until the ledger has its

@@ -4,6 +4,7 @@ package member
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -15,22 +16,22 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/follower"
 	"pathseal.example/pathseal/internal/ca/history"
+	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/report"
+	"pathseal.example/pathseal/internal/revocation"
 )
 
 // maxQueuedInputs bounds the inputs that wait for the event loop, and so those of one commit.
 const maxQueuedInputs = 256
-
-// reloadRecordTimeout is how long a reload waits until the ledger has the routers that it adds and removes.
-const reloadRecordTimeout = 3 * time.Second
 
 const day = 24 * time.Hour
 
@@ -39,13 +40,14 @@ const removedRouterRetention = 30 * day
 
 // member drives the state machines of one network's routers. Its event loop applies a batch of
 // inputs, persists the result, and only then passes the machines' outputs to the goroutines
-// that do network I/O: the publisher, the gate watcher and one link per router. Ledger entries do not wait
-// for the disk, because every process applies them.
+// that do network I/O: the publisher, the committer, the gate watcher and one link per router.
+// An emergency does not wait for the disk.
 type member struct {
 	*ca.Node
-	file         *ca.StateFile[memberState]
+	saver        *saver
 	stamp        undeliveredStamp
-	entries      *entryWriter
+	log          *committer
+	revocations  *latestValue[[]revocation.Request]
 	startedAt    time.Time
 	gates        *gateWatcher
 	events       *eventLog
@@ -57,26 +59,19 @@ type member struct {
 	mutex  sync.Mutex
 	loaded *ca.LoadedConfig
 	// view is the ledger as of the current commit, and ledger its part about this member.
-	view    follower.View
-	ledger  *rollover.Ledger
-	freeze  freezeState
+	view   follower.View
+	ledger *rollover.Ledger
+	// state is the fold of the log as of the current commit.
+	state          memberlog.State
+	releasedFreeze releasedFreeze
+	// roas is the last argument of SetROAs, or nil.
+	roas    *memberlog.ROAs
 	history *history.Index
 	routers map[string]*managedRouter
-	// configEpoch, configuredFreezeAt and isFreezePending are the fields of memberState.
-	configEpoch        uint64
-	configuredFreezeAt time.Time
-	isFreezePending    bool
-	// cancelledRemovalIDs is memberState.CancelledRemovalIDs. The slice is immutable.
-	cancelledRemovalIDs []string
-	// inheritedASNs holds the previous holder's ASN of each router, from a takeover until the next reload.
-	inheritedASNs map[string]uint32
-	// inheritedAddresses holds, for the same period, the address at which the previous holder has called each router.
-	inheritedAddresses map[string]string
-	// isFreezeIgnored means, for the same period, that the ledger has ended a freeze that the configuration still sets.
-	isFreezeIgnored bool
 	// record is the latest member record. recordCount counts the records that this process has built,
 	// and acknowledgedRecordCount is its value for the latest one that the repository has stored.
 	record                               *memberState
+	encodedRecord                        *publisher.Record
 	recordCount, acknowledgedRecordCount int
 	// committed closes after each commit.
 	committed chan struct{}
@@ -94,22 +89,20 @@ type managedRouter struct {
 	machine   *rollover.Machine
 	link      *routerLink // nil before the first read-back and while decommissioned
 	lastError string
-	// isConfigured means that the configuration lists the router, which the ledger may have decommissioned.
+	// isConfigured means that the configuration lists the router, which need not be enrolled.
 	isConfigured bool
-	// awaitsConfiguration means that only an earlier enrolment of the member lists the router. It gets no key, but keeps its state.
-	awaitsConfiguration bool
-	// removalID is the ID of the last ledger.KindDecommissioned entry that this process has built, unless a reload has undone it.
-	removalID string
 }
 
 type memberInput struct {
 	apply func(now time.Time)
-	// saved receives the result of persisting the input's effect.
-	saved chan error
+	// committed receives the save of the input's effect, which may still be in progress.
+	committed chan *save
 }
 
 // Role runs a member's CA.
-var Role = ca.Role{Run: runMember, IsCertificateSerial: func(serial string) bool { return extractSerialTag(serial) != "" }}
+var Role = ca.Role{
+	Run: runMember, OpenStandby: openStandby, IsCertificateSerial: func(serial string) bool { return extractSerialTag(serial) != "" },
+}
 
 func runMember(ctx context.Context, n *ca.Node) error {
 	m, err := newMember(n, n.GetLoadedConfig())
@@ -121,71 +114,64 @@ func runMember(ctx context.Context, n *ca.Node) error {
 	m.gates = newGateWatcher(n, report.NewClient(client.HTTP, n.Settings.Repository, n.Settings.Cycle.Duration()))
 	m.registerHandlers()
 	m.registerRouterMetrics()
-	n.Publisher.SetROAChangeObserver(func(ctx context.Context) { m.queueInput(ctx, func(time.Time) { m.updateConfigEpoch() }) })
+	n.Publisher.SetPublishFunc(m.log.publishObjects)
 	n.SetReloadHook(func(reloaded *ca.LoadedConfig) error {
+		if err := m.log.applyReload(ctx, reloaded.Version); err != nil {
+			return err
+		}
+		m.mutex.Lock()
+		m.loaded = reloaded
+		m.mutex.Unlock()
 		ctx, cancel := context.WithTimeout(ctx, ca.AcknowledgementTimeout)
 		defer cancel()
-		err := m.replaceConfig(ctx, reloaded)
-		// A reload also succeeds without the repository.
-		m.waitUntil(ctx, reloadRecordTimeout, func() bool { return len(m.listEnrolmentEntries()) == 0 })
-		return err
+		_ = m.submitInput(ctx, func(time.Time) {}) // A later commit also has the new settings.
+		return nil
 	})
 	watchGates := func(ctx context.Context) error {
 		n.Lease.WaitForLease(ctx) // A query replaces the probes of the lease's holder.
 		return m.gates.runQueries(ctx, m.applyEvidence)
 	}
-	err = n.RunTasks(ctx, m.recoverRouters, m.runEventLoop, m.watchLedger, m.entries.runAppends, m.importHistory, watchGates)
+	tasks := append(m.log.listTasks(), m.runEventLoop, m.watchDecisions, m.log.runCommits, m.runRevocations, m.importHistory, watchGates)
+	err = n.RunTasks(ctx, m.recoverRouters, tasks...)
+	m.saver.waitForSaves()
 	return errors.Join(err, m.events.file.Close())
 }
 
-// replaceConfig returns an error only if reloaded never takes effect.
-func (m *member) replaceConfig(ctx context.Context, reloaded *ca.LoadedConfig) (err error) {
-	var outcome sync.Once
-	// The settings are not part of the saved state.
-	_ = m.submitInput(ctx, func(time.Time) {
-		outcome.Do(func() {
-			previousRouters := m.listEnrolledRouters()
-			m.applyReload(reloaded)
-			if !slices.Equal(previousRouters, m.listEnrolledRouters()) {
-				m.updateConfigEpoch()
-			}
-		})
-	})
-	outcome.Do(func() { err = ctx.Err() })
-	return err
-}
-
-func (m *member) updateConfigEpoch() { m.configEpoch = max(m.configEpoch, m.Lease.GetStatus().Epoch) }
-
 func newMember(shared *ca.Node, loaded *ca.LoadedConfig) (*member, error) {
 	m := &member{
-		Node: shared, loaded: loaded, entries: newEntryWriter(shared), startedAt: time.Now(),
-		file:    ca.NewStateFile[memberState](loaded.Config, routersFileName, shared.Daemon.Alarms, alarmRouterStateNotSaved),
-		inputs:  make(chan memberInput, maxQueuedInputs),
-		routers: map[string]*managedRouter{}, committed: make(chan struct{}),
+		Node: shared, loaded: loaded, startedAt: time.Now(), revocations: newLatestValue[[]revocation.Request](),
+		inputs: make(chan memberInput, maxQueuedInputs), routers: map[string]*managedRouter{}, committed: make(chan struct{}),
 	}
-	state, err := m.file.LoadState()
+	alarms := shared.Daemon.Alarms
+	file := ca.NewStateFile[memberState](loaded.Config, routersFileName, alarms, alarmRouterStateNotSaved)
+	state, err := file.LoadState()
 	if err != nil {
 		return nil, err
 	}
 	if err := normalizeState(&state, loaded.ASN, m.GetEnrolmentSKI()); err != nil {
-		return nil, fmt.Errorf("%s %w", m.file.Path, err)
+		return nil, fmt.Errorf("%s %w", file.Path, err)
 	}
-	m.freeze = state.freezeState
-	m.configuredFreezeAt, m.isFreezePending = state.ConfiguredFreezeAt, state.IsFreezePending
-	m.cancelledRemovalIDs = state.CancelledRemovalIDs
+	log, err := openHostLog(shared)
+	if err != nil {
+		return nil, err
+	}
+	m.log, m.releasedFreeze = newCommitter(log), state.releasedFreeze
 	m.stamp.path = filepath.Join(loaded.DataDirectory.String(), stampFileName)
 	m.stamp.restoreKeys(state.Undelivered)
 	for name, routerState := range state.Routers {
 		m.addRouter(name, *routerState).machine.ConfirmUndeliveredKeys(m.stamp.keys.SKIs)
 	}
-	m.readLedger()
+	m.readDecisions()
 	m.reconcileMachines(time.Now())
 	m.events, err = openEventLog(loaded.EventLogFile.String())
 	if err != nil {
 		return nil, err
 	}
 	m.history = m.events.buildIndex()
+	m.saver = &saver{
+		file:   ca.NewStateFile[json.RawMessage](loaded.Config, routersFileName, alarms, alarmRouterStateNotSaved),
+		events: m.events, alarms: alarms,
+	}
 	return m, nil
 }
 
@@ -207,22 +193,33 @@ func (m *member) listRouters() []*managedRouter {
 	return routers
 }
 
-// queueInput passes apply to the event loop without waiting for the disk, and returns memberInput.saved.
-func (m *member) queueInput(ctx context.Context, apply func(now time.Time)) <-chan error {
-	input := memberInput{apply, make(chan error, 1)}
+// queueInput passes apply to the event loop without waiting for it, and returns memberInput.committed.
+func (m *member) queueInput(ctx context.Context, apply func(now time.Time)) <-chan *save {
+	input := memberInput{apply, make(chan *save, 1)}
 	select {
 	case m.inputs <- input:
 	case <-ctx.Done():
 	}
-	return input.saved
+	return input.committed
 }
 
 // submitInput runs apply on the event loop and returns once its effect has been committed.
 // If ctx ends first, apply may still run.
 func (m *member) submitInput(ctx context.Context, apply func(now time.Time)) error {
 	select {
-	case err := <-m.queueInput(ctx, apply):
-		return err
+	case <-m.queueInput(ctx, apply):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// saveInput is submitInput that also waits for the disk.
+func (m *member) saveInput(ctx context.Context, apply func(now time.Time)) error {
+	select {
+	case saved := <-m.queueInput(ctx, apply):
+		<-saved.done
+		return saved.err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -244,9 +241,9 @@ func (m *member) runEventLoop(ctx context.Context) error {
 		for range len(m.inputs) {
 			batch = append(batch, <-m.inputs)
 		}
-		deadline, err := m.commitBatch(ctx, batch)
+		deadline, saved := m.commitBatch(ctx, batch)
 		for _, input := range batch {
-			input.saved <- err
+			input.committed <- saved
 		}
 		timer.Reset(time.Until(deadline))
 	}
@@ -255,19 +252,19 @@ func (m *member) runEventLoop(ctx context.Context) error {
 // commitBatch applies inputs, advances and persists every machine, and passes on their
 // outputs. It returns when the loop must run again without input.
 //
-// If the state cannot be saved, the outputs take effect regardless: a full or hung disk must not delay an
-// emergency, and after a crash the outdated file is recovered like any restored disk.
-func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Time, error) {
+// In an emergency, and if the state cannot be saved, the outputs take effect regardless: after a crash
+// the outdated file is recovered like any restored disk.
+func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Time, *save) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
-	m.readLedger()
-	m.reconcileMachines(now) // A request can share its batch with the ledger entry that recommissions its router.
+	m.readDecisions()
+	m.reconcileMachines(now) // A request can share its batch with the commit that recommissions its router.
 	for _, input := range batch {
 		input.apply(now)
 	}
-	m.completeProvisionalRevocations()
 	m.reconcileMachines(now)
+	m.adoptCertificates(now)
 	m.reconcileLinks(ctx)
 	m.reconcileFormerKeys(now)
 	deadline := now.Add(min(m.loaded.Cycle.Duration(), time.Minute))
@@ -287,44 +284,37 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 		}
 	}
 	ca.SetErrorAlarm(m.Daemon.Alarms, alarmKeyNotIssued, daemon.SeverityCritical, issueErr)
-	m.assignRemovalIDs()
-	m.reconcileLedger()
-	state.ConfiguredFreezeAt, state.IsFreezePending = m.configuredFreezeAt, m.isFreezePending
 	state.Undelivered = m.stamp.updateKeys(m.listUndeliveredKeys())
-	record := m.updateRecord()
-	var logging sync.WaitGroup
-	logging.Go(func() { m.logEvents(events) })
-	if m.hasDurableEmergencyRevocation(events) {
-		m.reconcilePublication(m.listRouters())
+	m.updateRecord()
+	m.logEvents(events)
+	content, err := json.Marshal(state)
+	saved := &save{done: make(chan struct{}), err: err}
+	if err == nil {
+		saved = m.saver.startSave(content, events)
+	} else {
+		ca.SetErrorAlarm(m.Daemon.Alarms, alarmRouterStateNotSaved, daemon.SeverityCritical, err)
+		close(saved.done)
 	}
-	err := m.file.SaveState(state)
-	logging.Wait()
+	if !m.hasUrgentRevocation() {
+		<-saved.done
+	}
 	m.reconcileOutputs(now)
-	if record != nil {
-		err = errors.Join(err, m.writeRecord(record))
-	}
-	m.updateFreezeAlarm()
 	deadline = m.updateRouterAlarms(now, deadline)
 	close(m.committed)
 	m.committed = make(chan struct{})
-	return deadline, err
+	return deadline, saved
 }
 
-// hasDurableEmergencyRevocation reports whether events revoke keys in emergencies that the repository has all
-// recorded. Such revocations need not wait for the disk, because a restarted CA would make the same.
-func (m *member) hasDurableEmergencyRevocation(events []api.KeyEvent) (isFound bool) {
-	for _, event := range events {
-		if event.Type != api.EventRevocationRequested || !event.Emergency {
-			continue
+// hasUrgentRevocation reports whether an emergency has a key left whose revocation the repository has not acknowledged.
+func (m *member) hasUrgentRevocation() bool {
+	for _, router := range m.routers {
+		isUrgentRollover := func(r *rollover.Rollover) bool { return r.Emergency && !r.IsFinished() && r.Phase != api.PhasePurge }
+		isUrgentKey := func(key *rollover.Key) bool { return key.RevokedBy.Emergency && !key.IsAcknowledged() }
+		if slices.ContainsFunc(router.machine.Rollovers, isUrgentRollover) || slices.ContainsFunc(router.machine.Keys, isUrgentKey) {
+			return true
 		}
-		if slices.ContainsFunc(m.routers[event.Router].machine.Rollovers, func(r *rollover.Rollover) bool {
-			return !r.Durable && !r.IsFinished()
-		}) {
-			return false
-		}
-		isFound = m.recovered
 	}
-	return isFound
+	return false
 }
 
 func (m *member) reconcileFormerKeys(now time.Time) {
@@ -373,12 +363,11 @@ func (r *managedRouter) isRemoved() bool { return !r.isConfigured && r.machine.I
 
 // isObsolete reports whether a removed router's state has been kept for removedRouterRetention.
 func (r *managedRouter) isObsolete(now time.Time) bool {
-	return r.isRemoved() && !r.awaitsConfiguration &&
+	return r.isRemoved() && !r.machine.Replacements.IsSuspended &&
 		!slices.ContainsFunc(r.machine.Keys, func(key *rollover.Key) bool { return now.Sub(key.AcknowledgedAt) < removedRouterRetention })
 }
 
 func (m *member) logEvents(events []api.KeyEvent) {
-	ca.SetErrorAlarm(m.Daemon.Alarms, alarmEventLogFailed, daemon.SeverityWarning, m.events.appendEvents(events))
 	for _, event := range events {
 		m.history.AddEvent(event)
 		m.eventCounter.WithLabelValues(event.Type).Inc()

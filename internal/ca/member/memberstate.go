@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/rollover"
-	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -44,26 +42,15 @@ type memberState struct {
 	ASN uint32 `json:"asn"`
 	// IssuerSKI identifies the enrolment under which the routers' keys were certified.
 	IssuerSKI model.SKI `json:"issuer_ski"`
-	freezeState
-	// ConfiguredFreezeAt is the time of the last recorded freeze that this host's configuration has set. The record omits it.
-	ConfiguredFreezeAt time.Time `json:"configured_freeze_at,omitzero"`
-	// IsFreezePending means that this host has sent a freeze for its configuration, and not yet read it back. The record omits it.
-	IsFreezePending bool `json:"freeze_pending,omitempty"`
+	releasedFreeze
 	// Undelivered is not in the record.
-	Undelivered undeliveredKeys `json:"undelivered,omitzero"`
-	// ConfigEpoch is the latest epoch in which an active CA's files have changed the published ROAs or routers. Only the record has it.
-	ConfigEpoch uint64 `json:"config_epoch,omitempty"`
-	// CancelledRemovalIDs holds the IDs of the latest ledger.KindDecommissioned entries that a reload has undone.
-	CancelledRemovalIDs []string `json:"cancelled_removal_ids,omitempty"`
-	// ProvisionalRevocations is the result of listProvisionalRevocations. Only the record has it.
-	ProvisionalRevocations []ledger.Entry             `json:"provisional_revocations,omitempty"`
-	Routers                map[string]*rollover.State `json:"routers"`
+	Undelivered undeliveredKeys            `json:"undelivered,omitzero"`
+	Routers     map[string]*rollover.State `json:"routers"`
 }
 
 func (m *member) createEmptyState() memberState {
 	return memberState{
-		ASN: m.loaded.ASN, IssuerSKI: m.GetEnrolmentSKI(), freezeState: m.freeze, CancelledRemovalIDs: m.cancelledRemovalIDs,
-		Routers: map[string]*rollover.State{},
+		ASN: m.loaded.ASN, IssuerSKI: m.GetEnrolmentSKI(), releasedFreeze: m.releasedFreeze, Routers: map[string]*rollover.State{},
 	}
 }
 
@@ -79,9 +66,8 @@ func normalizeState(state *memberState, asn uint32, enrolmentSKI model.SKI) erro
 		if state.IssuerSKI != enrolmentSKI {
 			*router = rollover.State{
 				Quarantined: router.Quarantined, LastActivatedSKI: router.LastActivatedSKI, Revision: router.Revision,
-				Replacements: router.Replacements, Enrolment: router.Enrolment,
+				Replacements: router.Replacements,
 			}
-			router.Enrolment.IsUnconfirmed = !router.Enrolment.StartedAt.IsZero()
 		}
 		for _, key := range router.Keys {
 			key.ASN = cmp.Or(key.ASN, state.ASN)
@@ -141,43 +127,34 @@ func (m *member) countUnfinishedRollovers() (count int) {
 	return count
 }
 
-// updateRecord returns the record to write, or nil if it has not changed.
-func (m *member) updateRecord() *memberState {
+// updateRecord replaces m.record and m.encodedRecord if the machines have changed.
+func (m *member) updateRecord() {
 	if !m.recovered {
-		return nil
+		return
 	}
 	record := m.createEmptyState()
-	record.ConfigEpoch = m.configEpoch
-	record.ProvisionalRevocations = listProvisionalRevocations(m.view)
 	lease := m.Lease.GetLease().LeaseID
 	for name, router := range m.routers {
 		record.Routers[name] = router.machine.UpdateRecord(lease, max(1, historyBudget/len(m.routers)))
 	}
-	if m.record != nil && m.record.freezeState == record.freezeState && maps.Equal(m.record.Routers, record.Routers) &&
-		m.record.ConfigEpoch == record.ConfigEpoch && slices.Equal(m.record.CancelledRemovalIDs, record.CancelledRemovalIDs) &&
-		reflect.DeepEqual(m.record.ProvisionalRevocations, record.ProvisionalRevocations) {
-		return nil
+	if m.record != nil && m.record.releasedFreeze == record.releasedFreeze && maps.Equal(m.record.Routers, record.Routers) {
+		return
 	}
-	m.record = &record
 	m.recordCount++
-	return m.record
-}
-
-func (m *member) writeRecord(record *memberState) error {
-	content, err := encodeRecord(*record)
+	content, err := encodeRecord(record)
 	if err != nil {
-		return fmt.Errorf("encode the member record: %w", err)
+		m.Daemon.Logger.Error("the member record cannot be encoded", "error", err)
+		return
 	}
 	recordCount := m.recordCount
-	m.Publisher.SetRecord(&publisher.Record{Content: content, Acknowledge: func(ctx context.Context) {
+	m.record, m.encodedRecord = &record, &publisher.Record{Content: content, Acknowledge: func(ctx context.Context) {
 		m.queueInput(ctx, func(time.Time) {
-			m.acknowledgedRecordCount = recordCount
+			m.acknowledgedRecordCount = max(m.acknowledgedRecordCount, recordCount)
 			for name, state := range record.Routers {
 				if router := m.routers[name]; router != nil {
 					router.machine.AcknowledgeRecord(state)
 				}
 			}
 		})
-	}})
-	return nil
+	}}
 }

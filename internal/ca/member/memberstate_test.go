@@ -150,7 +150,7 @@ func TestEventLogDropsAPartialLine(t *testing.T) {
 	require.NoError(t, log.file.Close())
 }
 
-func TestNewEnrolmentKeepsARoutersSuspensionAndSettings(t *testing.T) {
+func TestNewEnrolmentKeepsARoutersSuspensionButNotItsSettings(t *testing.T) {
 	expected := rollover.State{
 		Replacements: rollover.Replacements{Count: rollover.MaxReplacements, IsSuspended: true},
 		Enrolment:    rollover.Enrolment{StartedAt: time.Now(), Address: "192.0.2.1:8443"},
@@ -159,6 +159,6 @@ func TestNewEnrolmentKeepsARoutersSuspensionAndSettings(t *testing.T) {
 	router.Keys = []*rollover.Key{{State: api.KeyActive}}
 	state := memberState{IssuerSKI: model.SKI{1}, Routers: map[string]*rollover.State{"r1": &router}}
 	require.NoError(t, normalizeState(&state, 64500, model.SKI{2}))
-	expected.Enrolment.IsUnconfirmed = true
+	expected.Enrolment = rollover.Enrolment{}
 	require.Equal(t, expected, router)
 }

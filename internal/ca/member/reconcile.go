@@ -8,11 +8,20 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/report"
 	"pathseal.example/pathseal/internal/rpki"
+)
+
+const (
+	// publicationDelay is how long decisions wait for the publication that they belong to, so that both are one Raft entry.
+	publicationDelay = 250 * time.Millisecond
+	// progressDelay is how long the progress of an emergency waits for its revocation, for the same reason.
+	progressDelay = time.Second
 )
 
 // reconcileOutputs passes the machines' outputs to the I/O goroutines, waking only those whose input has changed.
@@ -32,7 +41,12 @@ func (m *member) reconcileOutputs(now time.Time) {
 			router.link.requests.storeValue(request)
 		}
 	}
-	m.reconcileRouterList()
+	if m.roas == nil || !m.roas.IsIdentical(m.state.ROAs) {
+		m.roas = new(m.state.ROAs)
+		m.Publisher.SetROAs(m.state.ROAs)
+	}
+	m.log.setMovedRouters(m.listMovedRouters(routers))
+	m.reconcileRevocations(routers)
 	m.reconcileGates(routers, now)
 	m.reconcilePublication(routers)
 }
@@ -93,9 +107,10 @@ func (m *member) reconcilePublication(routers []*managedRouter) {
 	if previous := m.Publisher.GetDesired(); previous != nil &&
 		maps.EqualFunc(previous.Certificates, desired.Certificates, bytes.Equal) &&
 		maps.Equal(previous.RevokedSerials, desired.RevokedSerials) {
+		m.log.setDecisions(m.listDecisions(), m.selectCommitDelay())
 		return
 	}
-	desired.Prerequisite = m.getPublicationPrerequisite(routers)
+	m.log.setDecisions(m.listDecisions(), publicationDelay)
 	desired.AcknowledgePartial = func(ctx context.Context, position model.Position, refusedNames []string) {
 		m.queueInput(ctx, func(now time.Time) {
 			m.acknowledgeKeys(revokedBySKI, refusedNames, position, now)
@@ -104,6 +119,33 @@ func (m *member) reconcilePublication(routers []*managedRouter) {
 	}
 	desired.Acknowledge = func(ctx context.Context, position model.Position) { desired.AcknowledgePartial(ctx, position, nil) }
 	m.Publisher.SetDesired(desired)
+}
+
+func (m *member) listDecisions() *decisions {
+	listed := &decisions{entries: m.listEntries(), record: m.encodedRecord, routers: m.listReportingRouters()}
+	for _, name := range slices.Sorted(maps.Keys(m.routers)) {
+		for _, key := range m.routers[name].machine.Keys {
+			if key.State == api.KeyRevoked {
+				listed.revokedSKIs = append(listed.revokedSKIs, key.SKI)
+			} else if !m.routers[name].isOrphan() {
+				listed.certificates = append(listed.certificates, memberlog.Certificate{Router: name, SKI: key.SKI, Content: key.Certificate})
+			}
+		}
+	}
+	return listed
+}
+
+// selectCommitDelay returns the delay of decisions that change no object. A request that is not durable has only that of a publication.
+func (m *member) selectCommitDelay() time.Duration {
+	if !m.hasUrgentRevocation() {
+		return 0
+	}
+	for _, router := range m.routers {
+		if slices.ContainsFunc(router.machine.Rollovers, func(r *rollover.Rollover) bool { return !r.Durable }) {
+			return publicationDelay
+		}
+	}
+	return progressDelay
 }
 
 func (m *member) acknowledgeKeys(revokedBySKI map[model.SKI]bool, refusedNames []string, position model.Position, now time.Time) {

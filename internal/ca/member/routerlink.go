@@ -36,11 +36,11 @@ type routerLink struct {
 	settings ca.RouterConfig
 	requests *latestValue[routerRequest]
 	cancel   context.CancelFunc
-	// inheritedAddress, unless empty, replaces settings.Address if the first call fails, until the router answers at the latter.
+	// enrolledAddress, unless empty, replaces settings.Address if the first call fails, until the router answers at the latter.
 	// If its last call succeeded, it does so again after a later failure.
-	inheritedAddress string
-	// usesInheritedAddress describes the last successful call. It requires member.mutex.
-	usesInheritedAddress bool
+	enrolledAddress string
+	// usesEnrolledAddress describes the last successful call. It requires member.mutex.
+	usesEnrolledAddress bool
 }
 
 // routerClient uses the key API of a Pathseal router.
@@ -71,10 +71,10 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 		status, err := client.applyRequest(ctx, request, m.Lease.GetLease())
 		return request, status, err
 	}
-	// fallbackContext ends, and with it any call to the inherited address, once the router answers at the configured one.
+	// fallbackContext ends, and with it any call to the enrolled address, once the router answers at the configured one.
 	var fallbackContext context.Context
-	// isInheritedReachable means that the last completed call to the inherited address succeeded.
-	isInheritedReachable := false
+	// isEnrolledReachable means that the last completed call to the enrolled address succeeded.
+	isEnrolledReachable := false
 	for isFirstCall := true; ctx.Err() == nil; isFirstCall = false {
 		previous := client.status
 		var request routerRequest
@@ -83,19 +83,19 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 		if client.address == link.settings.Address {
 			request, status, err = callRouter(ctx)
 		}
-		if err != nil && link.inheritedAddress != "" && (isFirstCall || isInheritedReachable) {
-			client.address, client.status, previous = link.inheritedAddress, nil, nil
+		if err != nil && link.enrolledAddress != "" && (isFirstCall || isEnrolledReachable) {
+			client.address, client.status, previous = link.enrolledAddress, nil, nil
 			fallbackContext = m.startRouterProbe(ctx, link.settings)
 		}
-		isInherited, addressContext := client.address != link.settings.Address, ctx
-		if isInherited {
+		isFallback, addressContext := client.address != link.settings.Address, ctx
+		if isFallback {
 			addressContext = fallbackContext
 			request, status, err = callRouter(fallbackContext)
 			if fallbackContext.Err() != nil {
 				client.address, client.status = link.settings.Address, nil
 				continue
 			}
-			isInheritedReachable = err == nil
+			isEnrolledReachable = err == nil
 		}
 		if ctx.Err() != nil {
 			return
@@ -109,7 +109,7 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 				if err != nil {
 					router.machine.ObserveFailure(now)
 				} else {
-					link.usesInheritedAddress = isInherited
+					link.usesEnrolledAddress = isFallback
 					router.machine.ObserveRouter(status, now)
 				}
 				return err

@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -25,20 +28,16 @@ func (m *member) reconcileMachines(now time.Time) {
 	for _, router := range m.routers {
 		router.machine.Policy = common
 		router.settings = ca.RouterConfig{}
-		router.isConfigured, router.awaitsConfiguration = false, false
+		router.isConfigured = m.loaded.Version.Routers.HasRouter(router.name)
 	}
-	for _, settings := range m.loaded.Routers {
-		if m.routers[settings.Name] == nil {
-			router := m.addRouter(settings.Name, m.takeOrphanState(settings.Name))
-			router.machine.Policy = common
+	for _, listed := range slices.Concat(m.state.Routers, m.loaded.Version.Routers) {
+		if m.routers[listed.Name] == nil {
+			router := m.addRouter(listed.Name, m.takeOrphanState(listed.Name))
+			router.machine.Policy, router.isConfigured = common, m.loaded.Version.Routers.HasRouter(listed.Name)
 			if m.recovered {
 				router.machine.Recover(rollover.ReadBack{}, now)
 			}
 		}
-		m.routers[settings.Name].isConfigured = true
-	}
-	for _, settings := range m.listUnlistedRouters() {
-		m.routers[settings.Name].awaitsConfiguration = m.isUnconfirmed(settings) && !m.isDecommissioned(settings)
 	}
 	for _, settings := range m.listEnrolledRouters() {
 		router := m.routers[settings.Name]
@@ -49,15 +48,18 @@ func (m *member) reconcileMachines(now time.Time) {
 		policy.HasStopCommand = settings.StopCommand != ""
 		policy.Decommissioned = false
 	}
+	hasLog := m.log.GetView().Revision > 0
 	for _, router := range m.routers {
-		router.updateEnrolment(now)
+		if m.recovered {
+			router.updateEnrolment(hasLog, now)
+		}
 	}
 }
 
 // reconcileLinks gives each enrolled router a link with its current settings.
 func (m *member) reconcileLinks(ctx context.Context) {
 	for _, router := range m.routers {
-		if link := router.link; link != nil && (link.settings != router.settings || link.inheritedAddress != m.inheritedAddresses[router.name]) {
+		if link := router.link; link != nil && (link.settings != router.settings || link.enrolledAddress != m.findOtherAddress(router)) {
 			router.link.cancel()
 			router.link = nil
 			router.lastError = ""
@@ -69,9 +71,7 @@ func (m *member) reconcileLinks(ctx context.Context) {
 }
 
 func (m *member) startLink(ctx context.Context, router *managedRouter) {
-	link := &routerLink{
-		settings: router.settings, inheritedAddress: m.inheritedAddresses[router.name], requests: newLatestValue[routerRequest](),
-	}
+	link := &routerLink{settings: router.settings, enrolledAddress: m.findOtherAddress(router), requests: newLatestValue[routerRequest]()}
 	ctx, link.cancel = context.WithCancel(ctx)
 	router.link = link
 	runLink := m.runRouterCalls
@@ -100,16 +100,65 @@ func (m *member) takeOrphanState(routerName string) rollover.State {
 	return orphan.machine.State
 }
 
-// recoverRouters is the member's recoverFunc.
-func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack) error {
+// adoptCertificates gives the machines the keys that a merge has added to the log.
+func (m *member) adoptCertificates(now time.Time) {
+	for _, logged := range m.state.Certificates {
+		if router := m.routers[logged.Router]; m.recovered && router != nil && router.machine.FindKey(logged.SKI) == nil {
+			if material, err := parseLoggedCertificate(logged); err == nil {
+				router.machine.Recover(rollover.ReadBack{Published: []rollover.Material{material}}, now)
+			}
+		}
+	}
+}
+
+func parseLoggedCertificate(logged memberlog.Certificate) (rollover.Material, error) {
+	certificate, err := rpki.ParseCertificate(logged.Content)
+	if err != nil {
+		return rollover.Material{}, err
+	}
+	return convertCertificate(certificate)
+}
+
+// listMaterials returns, by serial tag, the unrevoked certificates of the log and of the publication point. After a recovery the
+// point may lack some, or have them under a CA key that this host cannot verify. Before the seed, only the point has them.
+func listMaterials(state memberlog.State, readBack publisher.ReadBack) map[string][]rollover.Material {
 	materials := map[string][]rollover.Material{}
-	revokedSerials := map[string]map[string]bool{}
-	for _, certificate := range readBack.Certificates {
-		if material, err := convertCertificate(certificate); err == nil {
+	addMaterial := func(material rollover.Material, err error) {
+		if _, isRevoked := readBack.Revocations[material.Serial]; err == nil && !isRevoked {
 			tag := extractSerialTag(material.Serial)
 			materials[tag] = append(materials[tag], material)
 		}
 	}
+	for _, logged := range state.Certificates {
+		addMaterial(parseLoggedCertificate(logged))
+	}
+	for _, certificate := range readBack.Certificates {
+		addMaterial(convertCertificate(certificate))
+	}
+	return materials
+}
+
+// recoverState reads the log, or prepares its seed. It is the same for a start, a takeover and a restore.
+func (m *member) recoverState(ctx context.Context, readBack publisher.ReadBack, record memberState) error {
+	if err := m.log.synchronizeState(ctx); err != nil {
+		return err
+	}
+	if err := m.Ledger.Synchronize(ctx); err != nil { // The log may have restored entries.
+		return err
+	}
+	m.log.importState(readLocked(m, func() map[string]rollover.Enrolment { return m.listEnrolments(record, readBack.IsTakeover) }), readBack)
+	if readLocked(m, func() bool { return m.recovered }) {
+		return nil
+	}
+	if err := m.enrolUnknownRouters(ctx); httpapi.GetStatus(err) == http.StatusServiceUnavailable {
+		return err
+	}
+	return nil // The alarm config_differs names a router that the ledger refuses.
+}
+
+// recoverRouters is the member's recoverFunc.
+func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack) error {
+	revokedSerials := map[string]map[string]bool{}
 	for serial := range readBack.Revocations {
 		tag := extractSerialTag(serial)
 		if revokedSerials[tag] == nil {
@@ -122,9 +171,12 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 		// The disk, the publication point and the routers still suffice to revoke keys.
 		m.Daemon.Logger.Error("the member record in the repository is unusable and will be replaced", "error", err)
 	}
-	if err := m.restoreProvisionalRevocations(ctx, record.ProvisionalRevocations); err != nil {
+	if err := m.recoverState(ctx, readBack, record); err != nil {
 		return err
 	}
+	state, _ := m.log.getState()
+	materials := listMaterials(state, readBack)
+	m.log.forgetStoredState()
 	foreignSKIs := m.listForeignRevokedKeys(ctx)
 	manifestExpiresAt := m.Publisher.GetStatus().ManifestExpiresAt
 	isExpired := !manifestExpiresAt.IsZero() && m.Repository.EstimateTime().After(manifestExpiresAt)
@@ -134,26 +186,12 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 				m.addRouter(name, rollover.State{})
 			}
 		}
-		m.cancelRemovals(record.CancelledRemovalIDs...)
-		lostEpoch := m.Lease.GetLostEpoch()
-		m.HasLostWrites.Store(lostEpoch != 0 && record.ConfigEpoch <= lostEpoch)
-		m.configEpoch = max(m.configEpoch, record.ConfigEpoch)
-		if readBack.IsTakeover && !m.HasLostWrites.Load() {
-			m.inheritedASNs = m.listRecordedASNs(record)
-			m.isFreezePending = false
-		} else if recordedASNs := m.listRecordedASNs(record); !m.recovered &&
-			slices.ContainsFunc(m.loaded.Routers, func(router ca.RouterConfig) bool { return m.hasOtherASN(recordedASNs, router) }) {
-			m.updateConfigEpoch()
-		}
-		m.readLedger()
-		if readBack.IsTakeover {
-			m.inheritAddresses(record)
-			m.isFreezeIgnored = m.isConfiguredFreezeOutdated()
-		}
 		if !m.recovered && record.IssuerSKI == m.GetEnrolmentSKI() &&
-			(record.ChangedAt.After(m.freeze.ChangedAt) || m.freeze.ChangedAt.IsZero()) {
-			m.freeze = record.freezeState
+			(record.ChangedAt.After(m.releasedFreeze.ChangedAt) || m.releasedFreeze.ChangedAt.IsZero()) {
+			m.releasedFreeze = record.releasedFreeze
 		}
+		m.readDecisions()
+		m.reconcileMachines(now) // It adds the routers of the log.
 		tags := m.assignSerialTags(slices.Collect(maps.Keys(materials)))
 		m.reconcileMachines(now)
 		for router, tag := range tags {

@@ -9,7 +9,6 @@ import (
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/model"
-	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 )
 
@@ -74,8 +73,4 @@ func (p *Publisher) writeRecord(ctx context.Context, record *Record) error {
 		record.Acknowledge(ctx)
 	}
 	return err
-}
-
-func (p *Publisher) writeRouterList(ctx context.Context, routers *[]api.EnrolledRouter) error {
-	return p.options.Client.PutRouterList(ctx, *routers)
 }

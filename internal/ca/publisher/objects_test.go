@@ -42,7 +42,7 @@ func createPayloads(count int) []Payload {
 	payloads := make([]Payload, count)
 	for index := range payloads {
 		address := netip.AddrFrom4([4]byte{byte(1 + index>>15), byte(index >> 7), byte(index << 1)})
-		payloads[index] = Payload{rpki.ROAPrefix{Prefix: netip.PrefixFrom(address, 24), MaxLength: 32}, testASN}
+		payloads[index] = Payload{ROAPrefix: rpki.ROAPrefix{Prefix: netip.PrefixFrom(address, 24), MaxLength: 32}, ASN: testASN}
 	}
 	return payloads
 }

@@ -112,8 +112,6 @@ type publishedPoint struct {
 	// certificates are those that the trust anchor publishes for this CA.
 	certificates     []*rpki.Certificate
 	certificatesHash string
-	// revokedROAs are those that the last read-back found published although the CA had revoked them.
-	revokedROAs objectSet
 	// removedResources are those that the trust anchor is about to remove from the certificates.
 	removedResources rpki.Resources
 	// revocationCount is the length of the shortest CRL, or -1 if one of the CA's keys needs a new manifest and CRL.

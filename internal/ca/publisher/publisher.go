@@ -1,5 +1,5 @@
 // Package publisher owns everything that a CA writes to the repository. Certificates and
-// revocations, ROAs, the router list and the member record are independent inputs: the failure or
+// revocations, ROAs and the record are independent inputs: the failure or
 // slowness of one delays no other, except in waitForReplacementROAs.
 package publisher
 
@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -21,11 +22,10 @@ import (
 
 // Alarm codes. docs/ca.md explains each.
 const (
-	AlarmPublicationFailed    = "publication_failed"
-	alarmROAsNotPublished     = "roas_not_published"
-	alarmROAsNotCovered       = "roas_not_covered"
-	alarmRouterListNotWritten = "roster_not_written"
-	alarmRecordNotWritten     = "record_not_written"
+	AlarmPublicationFailed = "publication_failed"
+	alarmROAsNotPublished  = "roas_not_published"
+	alarmROAsNotCovered    = "roas_not_covered"
+	alarmRecordNotWritten  = "record_not_written"
 )
 
 // Desired is the certificates and revocations that a publication point must hold. It is immutable.
@@ -34,8 +34,6 @@ type Desired struct {
 	Certificates map[string][]byte
 	// RevokedSerials maps serials that the CRL must list to the expiry of their certificates.
 	RevokedSerials map[string]time.Time
-	// Prerequisite, unless it is nil, delays the publication until it closes, for at most prerequisiteTimeout.
-	Prerequisite <-chan struct{}
 	// Acknowledge is called, possibly repeatedly, with a position at which all of this is in effect.
 	Acknowledge func(context.Context, model.Position)
 	// AcknowledgePartial, unless it is nil, lets the publisher omit the new Certificates while a quota refuses them.
@@ -60,12 +58,18 @@ type ReadBack struct {
 	Revocations RevocationSet
 	// Record is the content of the member record, or empty.
 	Record []byte
+	// HasPublishedROAs means that this enrolment has published, and that ListPayloads returns its whole set.
+	HasPublishedROAs bool
+	ListPayloads     func() memberlog.ROAs
 	// IsTakeover is set in the first ReadBack if the previous lease was held from another data directory.
 	IsTakeover bool
 }
 
 // RecoverFunc returns once the publisher's inputs account for a ReadBack, which it must not retain.
 type RecoverFunc func(context.Context, ReadBack) error
+
+// PublishFunc is publication.Client.PublishUpload, or a replacement that adds to its Raft entry.
+type PublishFunc func(ctx context.Context, changes []publication.Change, uploadID uint64) (model.Position, error)
 
 // State is the durable state of a Publisher. A read-back restores all of it.
 type State struct {
@@ -85,7 +89,7 @@ type Status struct {
 	PublicationCount  uint64
 	// ObjectCounts has, for each CA key with a published manifest, the number of its certificates and ROAs.
 	ObjectCounts map[model.SKI]int
-	// IsInitialized means that the first attempts to write the ROAs and the router list have ended.
+	// IsInitialized means that the first attempt to write the ROAs has ended.
 	IsInitialized bool
 }
 
@@ -102,14 +106,6 @@ type Options struct {
 	// State is the last argument of SaveState, or zero.
 	State     State
 	SaveState func(State) error
-	// KeepsPublishedROAs makes the first SetROAs apply only to an empty point, so that a standby
-	// with an outdated configuration makes no route invalid by taking over. A restored host does that without the option.
-	KeepsPublishedROAs bool
-	// HasLostWrites is optional, and read after the first RecoverFunc. It makes a takeover replace the published ROAs,
-	// which a recovery has rolled back.
-	HasLostWrites *atomic.Bool
-	// ROAChanges is optional. It passes unpublished changes from one Publisher of a process to the next.
-	ROAChanges *ROAChanges
 	// PrepareIssuers, if set, runs before every read-back and may call SetIssuers.
 	PrepareIssuers func(context.Context) error
 	// IsCertificateSerial distinguishes the serials of Desired certificates from those of manifests and ROAs.
@@ -122,13 +118,10 @@ type Publisher struct {
 	options    Options
 	issuers    atomic.Pointer[[]*rpki.Issuer]
 	objectKeys *ObjectKeySource
-	roaChanges *ROAChanges
-	// observeROAChange may be nil.
-	observeROAChange func(context.Context)
+	publish    PublishFunc
 
 	desired     *input[Desired]
 	record      *input[Record]
-	routerList  *input[[]api.EnrolledRouter]
 	roaPayloads *input[[]Payload]
 	// roaUpdate passes a signed and uploaded set of ROAs to the goroutine of synchronizePoint.
 	roaUpdate atomic.Pointer[roaUpdate]
@@ -158,8 +151,8 @@ type Publisher struct {
 func New(options Options) *Publisher {
 	p := &Publisher{
 		options: options, state: options.State, objectKeys: cmp.Or(options.ObjectKeys, &ObjectKeySource{}),
-		desired: newInput[Desired](), record: newInput[Record](), routerList: newInput[[]api.EnrolledRouter](),
-		roaPayloads: newInput[[]Payload](), roaChanges: cmp.Or(options.ROAChanges, &ROAChanges{}),
+		desired: newInput[Desired](), record: newInput[Record](),
+		roaPayloads: newInput[[]Payload](), publish: options.Client.PublishUpload,
 	}
 	if p.state.Number == nil || p.state.Revocations == nil {
 		p.state = State{Number: new(big.Int), Revocations: RevocationSet{}}
@@ -171,7 +164,7 @@ func New(options Options) *Publisher {
 // SetDesired replaces the certificates and revocations. The first RecoverFunc must have called it.
 func (p *Publisher) SetDesired(desired *Desired) { p.desired.storeValue(desired) }
 
-// SetEmergency sets whether an emergency's deadline applies. While it does, no publication waits for ROAs.
+// SetEmergency sets whether an emergency's deadline applies. While it does, the wait for replacement ROAs is bounded.
 func (p *Publisher) SetEmergency(hasEmergency bool) { p.hasEmergency.Store(hasEmergency) }
 
 // GetDesired returns the last argument of SetDesired, or nil.
@@ -180,23 +173,14 @@ func (p *Publisher) GetDesired() *Desired { return p.desired.value.Load() }
 // SetRecord replaces the member record. None is written before the first RecoverFunc has returned.
 func (p *Publisher) SetRecord(record *Record) { p.record.storeValue(record) }
 
-// SetRouterList replaces the enrolled routers.
-func (p *Publisher) SetRouterList(routers []api.EnrolledRouter) {
-	if previous := p.routerList.value.Load(); previous == nil || !slices.Equal(*previous, routers) {
-		p.routerList.storeValue(&routers)
-	}
-}
-
-// SetROAs replaces the ROA payloads, which must be sorted by SortPayloads. Until the first call,
+// SetROAs replaces the ROA payloads, which must be sorted. Until the first call,
 // published ROAs stay as they are.
 func (p *Publisher) SetROAs(payloads []Payload) {
-	p.roaChanges.recordPayloads(payloads)
 	p.roaPayloads.storeValue(&payloads)
 }
 
-// SetROAChangeObserver must precede Run. observe is called before the configured ROAs replace different published ones,
-// and when a change of them that belongs to the current epoch takes effect.
-func (p *Publisher) SetROAChangeObserver(observe func(context.Context)) { p.observeROAChange = observe }
+// SetPublishFunc must precede Run.
+func (p *Publisher) SetPublishFunc(publish PublishFunc) { p.publish = publish }
 
 // SetIssuers replaces the CA's keys and certificates. Each gets a CRL and a manifest, which lists
 // the files that it signed (RFC 6489). ROAs move to current in the background.
@@ -242,7 +226,7 @@ func (p *Publisher) RequestReadBack() {
 func (p *Publisher) GetStatus() Status {
 	status := Status{
 		ManifestExpiresAt: p.options.State.ManifestExpiresAt, PublicationCount: p.publicationCount.Load(),
-		IsInitialized: p.roaPayloads.isInitialized() && p.routerList.isInitialized(),
+		IsInitialized: p.roaPayloads.isInitialized(),
 	}
 	if point := p.point.Load(); point != nil && !point.manifestExpiresAt.IsZero() {
 		status.ManifestExpiresAt = point.manifestExpiresAt
@@ -254,14 +238,11 @@ func (p *Publisher) GetStatus() Status {
 // Run publishes from the moment that waitForLease returns until ctx ends.
 func (p *Publisher) Run(ctx context.Context, waitForLease func(context.Context) (isTakeover bool), recoverOwner RecoverFunc) error {
 	isTakeover := waitForLease(ctx)
-	signer := &roaSigner{Publisher: p, isTakeover: isTakeover}
+	signer := &roaSigner{Publisher: p}
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	startWriters := sync.OnceFunc(func() {
-		signer.isTakeover = signer.isTakeover && (p.options.HasLostWrites == nil || !p.options.HasLostWrites.Load())
-		signer.hadManifest = !p.point.Load().manifestExpiresAt.IsZero()
 		writers.Go(func() { runWriter(ctx, p, p.record, alarmRecordNotWritten, p.writeRecord) })
-		writers.Go(func() { runWriter(ctx, p, p.routerList, alarmRouterListNotWritten, p.writeRouterList) })
 		writers.Go(func() { runWriter(ctx, p, p.roaPayloads, alarmROAsNotPublished, signer.synchronizeROAs) })
 	})
 	recoverInputs := func(ctx context.Context, readBack ReadBack) error {

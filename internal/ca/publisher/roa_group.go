@@ -1,12 +1,11 @@
 package publisher
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
+	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -22,11 +21,8 @@ const (
 	roaBaseBytes = 2200
 )
 
-// Payload authorizes one origin for one prefix. Its MaxLength is never 0.
-type Payload struct {
-	rpki.ROAPrefix
-	ASN uint32
-}
+// Payload authorizes one origin for one prefix.
+type Payload = memberlog.Payload
 
 // roaContent is the content of one ROA file. Its name is a hash of that content.
 type roaContent struct {
@@ -39,19 +35,22 @@ type roaContent struct {
 func ConvertPayloads(parsed []rpki.ROAPayload) []Payload {
 	payloads := make([]Payload, len(parsed))
 	for index, payload := range parsed {
-		payloads[index] = Payload{rpki.ROAPrefix{Prefix: payload.GetPrefix(), MaxLength: payload.MaxLength}, payload.ASN}
+		payloads[index] = Payload{ROAPrefix: rpki.ROAPrefix{Prefix: payload.GetPrefix(), MaxLength: payload.MaxLength}, ASN: payload.ASN}
 	}
 	return payloads
 }
 
 // SortPayloads sorts payloads in place and removes duplicates.
-func SortPayloads(payloads []Payload) []Payload {
-	slices.SortFunc(payloads, comparePayloads)
-	return slices.Compact(payloads)
-}
+func SortPayloads(payloads []Payload) []Payload { return memberlog.SortPayloads(payloads) }
 
-func comparePayloads(x, y Payload) int {
-	return cmp.Or(cmp.Compare(x.ASN, y.ASN), x.Prefix.Compare(y.Prefix), cmp.Compare(x.MaxLength, y.MaxLength))
+func listPayloads(roas objectSet) memberlog.ROAs {
+	var payloads []Payload
+	for _, file := range roas {
+		if roa, err := rpki.ParseROA(file.content); err == nil {
+			payloads = append(payloads, ConvertPayloads(roa.Payloads)...)
+		}
+	}
+	return memberlog.SortPayloads(payloads)
 }
 
 // CheckPayloads returns an error if the ROAs of sorted payloads could exceed a member's quota.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki"
@@ -35,18 +36,11 @@ type roaUpdate struct {
 // roaSigner signs and uploads ROAs on a goroutine of its own.
 type roaSigner struct {
 	*Publisher
-	isTakeover bool
-	// hadManifest means that the CA had published before the first read-back, so a point without ROAs is deliberate.
-	hadManifest bool
 	// latestPayloads is the last input. changedAt is when it replaced another, and zero for the first.
 	latestPayloads *[]Payload
 	changedAt      time.Time
 	// signed holds the objects of the last attempt, so that a retry does not sign them again.
 	signed objectSet
-	// selectedPayloads is the set of the last attempt, and at first the published one. It replaces firstPayloads while isKeeping.
-	isKeeping        bool
-	firstPayloads    *[]Payload
-	selectedPayloads []Payload
 	// refusal names the quota that refusedPayloads exceed. They are not sent again before retryAt.
 	refusal         error
 	refusedPayloads *[]Payload
@@ -65,17 +59,7 @@ func (s *roaSigner) synchronizeROAs(ctx context.Context, payloads *[]Payload) er
 	if err := s.CheckClock(); err != nil {
 		return err
 	}
-	selected := s.selectPayloads(payloads)
-	// A change of the files is a decision even if a recovery has already brought back the same ROAs.
-	hasChangedFiles := s.roaChanges.ObserveEpoch(s.point.Load().readEpoch) && !s.isKeeping
-	if (hasChangedFiles || !slices.Equal(selected, s.selectedPayloads)) && s.observeROAChange != nil {
-		s.observeROAChange(ctx)
-	}
-	s.selectedPayloads = selected
-	err := s.publishPayloads(ctx, selected)
-	if err == nil && !s.isKeeping {
-		s.roaChanges.confirmPublished(*payloads)
-	}
+	err := s.publishPayloads(ctx, *payloads)
 	refusal, isRefusal := errors.AsType[*publication.RefusalError](err)
 	if errors.Is(err, errQuotaExceeded) || isRefusal && refusal.Code == publication.CodeOtherError {
 		s.refusal = err
@@ -173,7 +157,7 @@ func (s *roaSigner) selectCovered(payloads []Payload, published objectSet, isUnc
 	kept := slices.DeleteFunc(listPayloads(published.selectROAs()), func(payload Payload) bool {
 		return !withheldResources[payload.ASN].OverlapsPrefix(payload.Prefix)
 	})
-	return SortPayloads(slices.DeleteFunc(slices.Concat(payloads, kept), isUncovered))
+	return memberlog.SortPayloads(slices.DeleteFunc(slices.Concat(payloads, kept), isUncovered))
 }
 
 // signObjects sets s.signed to the objects of contents. It reuses each published ROA that is still good.

@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -21,12 +23,6 @@ import (
 // maxCertificateLifetime is assumed for a CRL entry that is read back, because a CRL does not say
 // when a certificate expires.
 const maxCertificateLifetime = 548 * day
-
-const (
-	prerequisiteTimeout = 2 * time.Second
-	// replacementTimeout, or half a cycle if that is shorter, limits waitForReplacementROAs.
-	replacementTimeout = time.Minute
-)
 
 // synchronizePoint publishes the desired certificates, and then any ROAs that are ready. It returns
 // the delay until it must run again.
@@ -50,7 +46,7 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 	}
 	replacement := p.waitForReplacementROAs(ctx)
 	p.waitForNextManifest(ctx)
-	desired := p.waitForDesired(ctx)
+	desired := p.GetDesired()
 	if replacement != nil && p.publishROAUpdate(ctx, desired, replacement) == nil { // After a failure, desired is published first.
 		p.lostROAs = nil
 	}
@@ -82,18 +78,22 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 }
 
 // waitForReplacementROAs returns the roaSigner's update if a publication without it would withdraw ROAs, as after a recovery
-// that has lost their replacement or a CA key rollover. It returns nil if the roaSigner has none before the timeout or an emergency.
+// that has lost their replacement or a CA key rollover. It returns nil if the roaSigner's attempt fails, or once it has
+// delayed an emergency for as long as that may stage a key.
 func (p *Publisher) waitForReplacementROAs(ctx context.Context) *roaUpdate {
 	point := p.point.Load()
 	if p.roaPayloads.value.Load() == nil || len(point.objects.selectUnusableROAs()) == 0 ||
 		len(p.lostROAs.selectByIssuer(point.issuers[0])) > 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(replacementTimeout, p.options.Cycle/2))
-	defer cancel()
 	p.roaPayloads.notifyConsumer()
-	for p.roaUpdate.Load() == nil && p.roaAttemptPoint.Load() != point && !p.hasEmergency.Load() {
-		if !clock.Sleep(ctx, desiredPollInterval) {
+	var deadline time.Time
+	for p.roaUpdate.Load() == nil && p.roaAttemptPoint.Load() != point && clock.Sleep(ctx, desiredPollInterval) {
+		if !p.hasEmergency.Load() {
+			continue
+		}
+		deadline = cmp.Or(deadline, time.Now().Add(model.Cycle(p.options.Cycle).EmergencyStageTimeout()))
+		if time.Now().After(deadline) {
 			break
 		}
 	}
@@ -136,26 +136,6 @@ func (p *Publisher) publishROAUpdate(ctx context.Context, desired *Desired, upda
 
 func (p *Publisher) saveState() { p.saveError = p.options.SaveState(p.state) }
 
-// waitForDesired returns the latest Desired once its prerequisite is met.
-func (p *Publisher) waitForDesired(ctx context.Context) *Desired {
-	timeout := time.After(prerequisiteTimeout)
-	for {
-		desired := p.GetDesired()
-		if desired.Prerequisite == nil {
-			return desired
-		}
-		select {
-		case <-p.desired.changed:
-			defer p.desired.notifyConsumer() // The notification may be for another input.
-			continue
-		case <-desired.Prerequisite:
-		case <-timeout:
-		case <-ctx.Done():
-		}
-		return desired
-	}
-}
-
 // publishCertificates publishes desired with the ROAs that are already published, or else with lostROAs.
 func (p *Publisher) publishCertificates(ctx context.Context, desired *Desired) error {
 	if p.lostROAs == nil {
@@ -197,7 +177,7 @@ func (p *Publisher) readBack(ctx context.Context) (ReadBack, error) {
 	point := publishedPoint{
 		objects: objectSet{}, position: stored.Position, readAt: time.Now(), readEpoch: stored.Position.Epoch,
 		issuers: issuers, certificatesHash: publication.HashCertificates(stored.Certificates, stored.Removal),
-		removedResources: rpki.NewResources(nil, stored.Removal.Prefixes), revokedROAs: objectSet{},
+		removedResources: rpki.NewResources(nil, stored.Removal.Prefixes),
 	}
 	for _, der := range stored.Certificates {
 		certificate, err := rpki.ParseCertificate(der)
@@ -216,9 +196,7 @@ func (p *Publisher) readBack(ctx context.Context) (ReadBack, error) {
 	}
 	for name, file := range point.objects.selectROAs() {
 		// In the first case the repository has lost the publication that replaced the ROA.
-		if p.state.Revocations.HasCertificate(file.certificate) {
-			point.objects[name], point.revokedROAs[name] = object{content: file.content}, file
-		} else if p.IsPremature(file.certificate) {
+		if p.state.Revocations.HasCertificate(file.certificate) || p.IsPremature(file.certificate) {
 			point.objects[name] = object{content: file.content}
 		}
 	}
@@ -230,6 +208,8 @@ func (p *Publisher) readBack(ctx context.Context) (ReadBack, error) {
 	p.notifyWriters(previous, &point)
 
 	readBack := ReadBack{Certificates: map[string]*rpki.Certificate{}, Revocations: p.state.Revocations, Record: stored.Record}
+	readBack.HasPublishedROAs = !p.point.Load().manifestExpiresAt.IsZero() && len(point.objects.selectUnusableROAs()) == 0
+	readBack.ListPayloads = func() memberlog.ROAs { return listPayloads(point.objects.selectROAs()) }
 	for name, file := range point.objects {
 		if c := file.certificate; c != nil && (c.IsCA || c.IsRouter) && !p.state.Revocations.HasCertificate(c) {
 			readBack.Certificates[name] = c
@@ -257,7 +237,6 @@ func verifyObject(name string, content []byte, known object, issuers []*rpki.Iss
 func (p *Publisher) notifyWriters(previous, point *publishedPoint) {
 	if point.readEpoch != previous.readEpoch {
 		p.record.notifyConsumer()
-		p.routerList.notifyConsumer()
 	}
 	if point.certificatesHash != previous.certificatesHash && point.hasOutdatedIssuer() {
 		p.RequestReadBack() // The certificate changed after Options.PrepareIssuers had read it.
@@ -349,7 +328,7 @@ func (p *Publisher) publishObjects(ctx context.Context, desired *Desired, roas o
 	saving.Go(p.saveState)
 	point := *p.point.Load()
 	changes := publication.DiffObjects(point.objects.listContents(p.getPointURI()), objects.listContents(p.getPointURI()))
-	point.position, err = p.options.Client.PublishUpload(ctx, changes, uploadID)
+	point.position, err = p.publish(ctx, changes, uploadID)
 	saving.Wait()
 	if isQuotaError(err) { // Otherwise each read-back would take the refused manifest for a lost one, and replace the published one.
 		p.state.Number, p.state.ThisUpdate = previous.Number, previous.ThisUpdate

@@ -1,0 +1,143 @@
+package memberlog
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/authority"
+)
+
+// Removal is a [[removed_router]] table.
+type Removal struct {
+	Name string    `json:"name"`
+	Time time.Time `json:"time"`
+}
+
+// Version is what one version of a configuration file says about the state. It is immutable.
+type Version struct {
+	Routers  Routers   `json:"routers,omitempty"`
+	Removals []Removal `json:"removals,omitempty"`
+	ROAs     ROAs      `json:"roas,omitempty"`
+	Freeze   bool      `json:"freeze,omitempty"`
+}
+
+// PlanReload returns the events for the difference from applied, the version that the host last applied, to file.
+// What both versions have in common stays as it is in state, however outdated the file is.
+func (a Author) PlanReload(state State, applied, file Version) (events []authority.Event) {
+	for _, router := range file.Routers {
+		if previous, _ := applied.Routers.FindRouter(router.Name); previous != router {
+			events = append(events, a.EnrolRouter(mergeRouter(state, previous, router))...)
+		}
+	}
+	for _, name := range listRemovedNames(applied, file) {
+		events = append(events, a.RemoveRouter(name))
+	}
+	events = append(events, a.changeROAs(roaChange{file.ROAs.RemovePayloads(applied.ROAs), applied.ROAs.RemovePayloads(file.ROAs)})...)
+	if file.Freeze != applied.Freeze && (file.Freeze || state.Freeze != FreezeRequested) {
+		events = append(events, a.SetFreeze(file.Freeze))
+	}
+	return events
+}
+
+// mergeRouter returns next with the enrolled value of each setting that it shares with previous, which may be zero.
+func mergeRouter(state State, previous, next Router) Router {
+	enrolled, isEnrolled := state.Routers.FindRouter(next.Name)
+	if !isEnrolled || previous.Name == "" {
+		return next
+	}
+	if next.Address == previous.Address && next.External == previous.External {
+		next.Address, next.External = enrolled.Address, enrolled.External
+	}
+	if next.ASN == previous.ASN {
+		next.ASN = enrolled.ASN
+	}
+	if next.StandardRTR == previous.StandardRTR {
+		next.StandardRTR = enrolled.StandardRTR
+	}
+	return next
+}
+
+// listRemovedNames returns the routers that file does not list, and whose table it has lost or whose Removal it has gained.
+func listRemovedNames(applied, file Version) (names []string) {
+	for _, router := range applied.Routers {
+		names = append(names, router.Name)
+	}
+	for _, removal := range file.Removals {
+		isSame := func(other Removal) bool { return other.Name == removal.Name && other.Time.Equal(removal.Time) }
+		if !slices.ContainsFunc(applied.Removals, isSame) {
+			names = append(names, removal.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), file.Routers.HasRouter)
+}
+
+// PlanStart is PlanReload for the tables, payloads and freeze that file has gained. Anything else may be the result of an outdated
+// copy of the file. next is the version that the host has then applied: a reload still submits the rest, except that a
+// router which is absent at a start stays enrolled.
+func (a Author) PlanStart(state State, applied, file Version) (events []authority.Event, next Version) {
+	next = Version{Removals: file.Removals, ROAs: applied.ROAs.AddPayloads(file.ROAs), Freeze: applied.Freeze || file.Freeze}
+	var listed Routers
+	for _, router := range file.Routers {
+		if previous, isApplied := applied.Routers.FindRouter(router.Name); isApplied {
+			router = previous
+			listed = append(listed, previous)
+		}
+		next.Routers = append(next.Routers, router)
+	}
+	applied.Routers = listed
+	return a.PlanReload(state, applied, next), next
+}
+
+// PlanReplacement returns the events that make state equal to file. They end no freeze that a command has set.
+func (a Author) PlanReplacement(state State, file Version) []authority.Event {
+	file.Removals = nil
+	return a.PlanReload(state, Version{Routers: state.Routers, ROAs: state.ROAs, Freeze: state.IsFrozen()}, file)
+}
+
+// DescribeDifferences returns one phrase for each change that PlanReplacement would make.
+func DescribeDifferences(state State, file Version) (differences []string) {
+	addPayloads := func(verb string, payloads ROAs) {
+		if len(payloads) == 1 {
+			differences = append(differences, fmt.Sprintf("%s the ROA %s", verb, payloads[0]))
+		} else if len(payloads) > 1 {
+			differences = append(differences, fmt.Sprintf("%s the ROA %s and %d more", verb, payloads[0], len(payloads)-1))
+		}
+	}
+	addPayloads("add", file.ROAs.RemovePayloads(state.ROAs))
+	addPayloads("withdraw", state.ROAs.RemovePayloads(file.ROAs))
+	if file.Freeze && !state.IsFrozen() {
+		differences = append(differences, "freeze the schedule")
+	} else if !file.Freeze && state.Freeze == FreezeConfigured {
+		differences = append(differences, "resume the schedule")
+	}
+	for _, router := range state.Routers {
+		if listed, isListed := file.Routers.FindRouter(router.Name); !isListed {
+			differences = append(differences, fmt.Sprintf("decommission router %s (%s)", router.Name, router.describeSettings()))
+		} else if listed != router {
+			differences = append(differences,
+				fmt.Sprintf("change router %s from (%s) to (%s)", router.Name, router.describeSettings(), listed.describeSettings()))
+		}
+	}
+	for _, router := range file.Routers {
+		if !state.Routers.HasRouter(router.Name) {
+			differences = append(differences, "enrol router "+router.Name)
+		}
+	}
+	return differences
+}
+
+func (r Router) describeSettings() string {
+	text := r.Address
+	if r.External {
+		text = "external"
+	}
+	if r.ASN != 0 {
+		text += fmt.Sprint(", AS", r.ASN)
+	}
+	if r.StandardRTR {
+		text += ", standard_rtr"
+	}
+	return text
+}

@@ -1,0 +1,103 @@
+package memberlog
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/ledger"
+)
+
+// Fold implements authority.Fold.
+type Fold struct{}
+
+// ApplyCommit implements authority.Fold.
+func (Fold) ApplyCommit(state State, commit *authority.Commit) State {
+	return state.ApplyEvents(commit.Events)
+}
+
+// ApplyEvents returns the state after events.
+func (s State) ApplyEvents(events []authority.Event) State {
+	for _, event := range events {
+		switch event.Kind {
+		case KindRouterEnrolled:
+			if router := decodeData[Router](event); router.Name != "" {
+				s.Routers = s.Routers.storeRouter(router)
+			}
+		case ledger.KindDecommissioned:
+			s.Routers = s.Routers.removeRouter(event.Router)
+		case KindROAsChanged:
+			change := decodeData[roaChange](event)
+			s.ROAs = s.ROAs.RemovePayloads(change.Removed).AddPayloads(change.Added)
+		case ledger.KindFrozen:
+			if event.Actor != ActorConfiguration {
+				s.Freeze = FreezeRequested
+			} else if s.Freeze == FreezeNone {
+				s.Freeze = FreezeConfigured
+			}
+		case ledger.KindUnfrozen:
+			s.Freeze = FreezeNone
+		case KindCertificateIssued, KindCertificateRevoked:
+			s.Certificates = applyCertificateEvent(s.Certificates, event)
+		}
+	}
+	return s
+}
+
+func applyCertificateEvent(certificates []Certificate, event authority.Event) []Certificate {
+	switch index := slices.IndexFunc(certificates, func(certificate Certificate) bool { return certificate.SKI == event.SKI }); {
+	case index < 0 && event.Kind == KindCertificateIssued:
+		return append(slices.Clip(certificates), Certificate{event.Router, event.SKI, decodeData[[]byte](event)})
+	case index >= 0 && event.Kind == KindCertificateRevoked:
+		return slices.Concat(certificates[:index], certificates[index+1:])
+	}
+	return certificates
+}
+
+// EncodeState implements authority.Fold.
+func (Fold) EncodeState(state State) ([]byte, error) { return json.Marshal(state) }
+
+// DecodeState implements authority.Fold.
+func (Fold) DecodeState(checkpoint []byte) (state State, err error) {
+	if err := json.Unmarshal(checkpoint, &state); err != nil {
+		return State{}, err
+	}
+	for index := 1; index < len(state.Routers); index++ {
+		if state.Routers[index-1].Name >= state.Routers[index].Name {
+			return State{}, errors.New("the checkpoint's routers are not in ascending order")
+		}
+	}
+	return state, nil
+}
+
+// GetSubject implements authority.Fold. The history of keys and emergencies is final.
+func (Fold) GetSubject(event authority.Event) string {
+	switch event.Kind {
+	case KindRouterEnrolled, ledger.KindRecommissioned, ledger.KindDecommissioned:
+		return "router/" + event.Router
+	case ledger.KindQuarantined, ledger.KindQuarantineLifted:
+		return "quarantine/" + event.Router
+	case ledger.KindFrozen, ledger.KindUnfrozen:
+		return "freeze"
+	case KindROAsChanged:
+		return "roas"
+	}
+	return ""
+}
+
+// RebaseEvent implements authority.Rebaser. It keeps the ROA payloads of lost that no later event names.
+func (Fold) RebaseEvent(lost authority.Event, later []authority.Event) []authority.Event {
+	if lost.Kind != KindROAsChanged {
+		return nil
+	}
+	change := decodeData[roaChange](lost)
+	for _, event := range later {
+		if event.Kind == KindROAsChanged {
+			other := decodeData[roaChange](event)
+			named := other.Added.AddPayloads(other.Removed)
+			change = roaChange{change.Added.RemovePayloads(named), change.Removed.RemovePayloads(named)}
+		}
+	}
+	return Author{lost.Member, lost.Actor}.changeROAs(change)
+}

@@ -1,0 +1,266 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/authority/logclient"
+	"pathseal.example/pathseal/internal/authority/memberlog"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+const (
+	alarmConfigDiffers  = "config_differs"
+	alarmConfigNotSaved = "config_not_saved"
+	alarmLogNotSaved    = "log_not_saved"
+
+	// reloadCommitTimeout is how long a reload waits for the repository. It also succeeds without it.
+	reloadCommitTimeout = 3 * time.Second
+)
+
+// appliedVersion is the content of ca.AppliedVersionFileName.
+type appliedVersion struct {
+	EnrolmentSKI model.SKI `json:"enrolment_ski"`
+	memberlog.Version
+}
+
+// hostLog is the member's log as one host follows it, active or standby, and the host's configuration as a source of its events.
+// It is safe for concurrent use.
+type hostLog struct {
+	*logclient.Log[memberlog.State]
+	node   *ca.Node
+	author memberlog.Author
+	// hasCopy means that the host had a part of the log at its start.
+	hasCopy bool
+	// queued wakes runSubmissions, and changed runComparisons.
+	queued, changed chan struct{}
+	file            atomic.Pointer[memberlog.Version]
+	// movedNames lists the routers whose address in file is known to be wrong.
+	movedNames atomic.Pointer[[]string]
+
+	// mutex serializes the changes of the applied version.
+	mutex       sync.Mutex
+	applied     appliedVersion
+	appliedFile *ca.StateFile[appliedVersion]
+
+	unseeded unseededState
+}
+
+// openHostLog submits what a start may submit. A host that has applied no version adopts its file.
+func openHostLog(n *ca.Node) (h *hostLog, err error) {
+	h = &hostLog{
+		node: n, author: memberlog.Author{Member: n.Settings.ASN, Actor: memberlog.ActorConfiguration},
+		queued: make(chan struct{}, 1), changed: make(chan struct{}, 1),
+		appliedFile: ca.NewStateFile[appliedVersion](n.Settings, ca.AppliedVersionFileName, n.Daemon.Alarms, alarmConfigNotSaved),
+	}
+	h.Log, err = logclient.Open(logclient.Options[memberlog.State]{
+		ID: authority.ID{ASN: n.Settings.ASN, Enrolment: n.GetEnrolmentSKI()}, Fold: memberlog.Fold{}, Repository: n.Repository,
+		Cycle: model.Cycle(n.Settings.Cycle), Directory: n.Settings.DataDirectory.String(), Logger: n.Daemon.Logger,
+		GetSigner: n.GetLogSigner, IsTrustedKey: h.isTrustedKey,
+		HasLease:    func() bool { return n.Lease.GetStatus().State == api.LeaseActive },
+		ObserveSave: func(err error) { ca.SetErrorAlarm(n.Daemon.Alarms, alarmLogNotSaved, daemon.SeverityWarning, err) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	h.hasCopy = h.GetView().Revision > 0
+	if h.applied, err = h.appliedFile.LoadState(); err != nil {
+		return nil, err
+	}
+	file := n.GetLoadedConfig().Version
+	h.file.Store(&file)
+	h.movedNames.Store(new([]string))
+	if h.applied.EnrolmentSKI != n.GetEnrolmentSKI() {
+		h.applied = appliedVersion{n.GetEnrolmentSKI(), file}
+	}
+	// A full disk must not keep a CA from starting. The next reload submits the same events.
+	if err := h.submitEvents(h.author.PlanStart(h.predictState(), h.applied.Version, file)); err != nil {
+		ca.SetErrorAlarm(n.Daemon.Alarms, alarmConfigNotSaved, daemon.SeverityCritical, err)
+	}
+	httpapi.HandleQuery(n.Daemon.Mux, "POST "+api.PathConfigApply, httpapi.AllowSameNetwork(identity.RoleOperator), h.handleReplacement)
+	return h, nil
+}
+
+// isTrustedKey takes the ledger's word for a replaced key only at a host without a copy of the log: after a recovery from
+// before two CA key rollovers, such a host has no other way to learn it.
+func (h *hostLog) isTrustedKey(ski model.SKI) bool {
+	member := h.node.Ledger.GetView().GetMember(h.author.Member)
+	return h.node.IsOwnKey(ski) || !h.hasCopy && slices.Contains(slices.Concat(member.CAKeys, member.EndedCAKeys), ski)
+}
+
+// listTasks returns the tasks that every host runs.
+func (h *hostLog) listTasks() []func(context.Context) error {
+	return []func(context.Context) error{h.Run, h.runSubmissions, h.runComparisons}
+}
+
+// predictState returns the state after the events of the outbox.
+func (h *hostLog) predictState() memberlog.State {
+	queued, _ := h.ListQueued() // runSubmissions reports a damaged outbox.
+	state, _ := h.getState()
+	return state.ApplyEvents(queued)
+}
+
+// submitEvents queues events, and then records next as applied. It requires the mutex.
+func (h *hostLog) submitEvents(events []authority.Event, next memberlog.Version) error {
+	if len(events) > 0 {
+		if err := h.enqueueEvents(events...); err != nil {
+			return fmt.Errorf("queue the changes of the configuration: %w", err)
+		}
+	}
+	h.applied.Version = next
+	_ = h.appliedFile.SaveState(h.applied) // It raises an alarm, and the next start submits only additions again.
+	notify.Send(h.changed)
+	return nil
+}
+
+func (h *hostLog) enqueueEvents(events ...authority.Event) error {
+	err := h.Enqueue(events...)
+	if err == nil {
+		h.unseeded.addEvents(events...)
+		notify.Send(h.queued)
+	}
+	return err
+}
+
+// applyReload submits the difference from the applied version to file.
+func (h *hostLog) applyReload(ctx context.Context, file memberlog.Version) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if err := h.submitEvents(h.author.PlanReload(h.predictState(), h.applied.Version, file), file); err != nil {
+		return err
+	}
+	h.file.Store(&file)
+	h.waitForOutbox(ctx, reloadCommitTimeout)
+	notify.Send(h.changed)
+	return nil
+}
+
+// waitForOutbox reports whether the queued events have taken effect within timeout.
+func (h *hostLog) waitForOutbox(ctx context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for delay := time.Millisecond; ; delay = min(2*delay, timeout/10) {
+		if queued, _ := h.ListQueued(); len(queued) == 0 || h.GetView().Revision == 0 {
+			return true
+		} else if !clock.Sleep(ctx, delay) {
+			return false
+		}
+	}
+}
+
+// handleReplacement makes the state equal to the loaded configuration.
+func (h *hostLog) handleReplacement(request *http.Request) (api.ConfigChanges, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	err := h.synchronizeState(request.Context())
+	state, isKnown := h.getState()
+	if err != nil || !isKnown {
+		return api.ConfigChanges{}, httpapi.Errorf(http.StatusServiceUnavailable, "this CA has not read the member's state; nothing was changed")
+	}
+	file := *h.file.Load()
+	changes := api.ConfigChanges{Changes: append([]string{}, memberlog.DescribeDifferences(state, file)...)}
+	h.node.Daemon.Logger.Info("configuration applied", "actor", httpapi.GetCaller(request).String(), "change_count", len(changes.Changes))
+	if err := h.submitEvents(h.author.PlanReplacement(state, file), file); err != nil {
+		return api.ConfigChanges{}, httpapi.Errorf(http.StatusInsufficientStorage, "%w", err)
+	}
+	if !h.waitForOutbox(request.Context(), ca.RecordTimeout) {
+		return api.ConfigChanges{}, httpapi.Errorf(http.StatusGatewayTimeout, "the changes are not durable yet; the CA keeps retrying")
+	}
+	return changes, nil
+}
+
+// synchronizeState returns once getState has every decision that precedes the call. It is the path of a start, a takeover and
+// a restore. An outbox that cannot be committed is no error, because it must not keep a CA from revoking.
+func (h *hostLog) synchronizeState(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, ca.RecordTimeout)
+	defer cancel()
+	previous := h.GetView()
+	view, err := h.Synchronize(ctx)
+	if err == nil || errors.Is(err, publication.ErrNoLogs) || view.RepositoryTime.After(previous.RepositoryTime) {
+		return nil
+	}
+	return fmt.Errorf("read the member's log: %w", err)
+}
+
+// runSubmissions commits queued events at once. Log.Run repeats a failed attempt.
+func (h *hostLog) runSubmissions(ctx context.Context) error {
+	for {
+		select {
+		case <-h.queued:
+			_, _ = h.Synchronize(ctx)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// runComparisons keeps the alarm for a configuration that differs from the state current.
+func (h *hostLog) runComparisons(ctx context.Context) error {
+	var compared memberlog.State
+	var comparedFile *memberlog.Version
+	var comparedNames *[]string
+	for {
+		_, changed := h.WatchView()
+		_, isKnown := h.getState()
+		state, file, movedNames := h.predictState(), h.file.Load(), h.movedNames.Load()
+		isCompared := file == comparedFile && state.Freeze == compared.Freeze && state.ROAs.IsIdentical(compared.ROAs) &&
+			slices.Equal(state.Routers, compared.Routers) && movedNames == comparedNames
+		if isKnown && !isCompared {
+			compared, comparedFile, comparedNames = state, file, movedNames
+			differences := memberlog.DescribeDifferences(state, ignoreAddresses(state, *file, *movedNames))
+			h.node.SetListAlarm(alarmConfigDiffers, "the configuration differs from the member's state, which stays in force; correct the file and "+
+				"reload, or run 'pathseal ca apply-config "+h.node.Daemon.Name+"' to", differences)
+		}
+		select {
+		case <-changed:
+		case <-h.changed:
+		case <-time.After(h.node.Settings.Cycle.Duration()): // An event that the outbox has skipped may leave the view as it is.
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (h *hostLog) setMovedRouters(names []string) {
+	if !slices.Equal(names, *h.movedNames.Load()) {
+		h.movedNames.Store(&names)
+		notify.Send(h.changed)
+	}
+}
+
+// ignoreAddresses returns file with the enrolled address of each router that movedNames does not list.
+func ignoreAddresses(state memberlog.State, file memberlog.Version, movedNames []string) memberlog.Version {
+	file.Routers = slices.Clone(file.Routers)
+	for index, router := range file.Routers {
+		enrolled, isEnrolled := state.Routers.FindRouter(router.Name)
+		if isEnrolled && enrolled.External == router.External && !slices.Contains(movedNames, router.Name) {
+			file.Routers[index].Address = enrolled.Address
+		}
+	}
+	return file
+}
+
+// openStandby is ca.Role.OpenStandby.
+func openStandby(ctx context.Context, n *ca.Node) ([]func(context.Context) error, error) {
+	h, err := openHostLog(n)
+	if err != nil {
+		return nil, err
+	}
+	n.SetReloadHook(func(reloaded *ca.LoadedConfig) error { return h.applyReload(ctx, reloaded.Version) })
+	return h.listTasks(), nil
+}

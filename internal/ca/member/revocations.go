@@ -1,0 +1,68 @@
+package member
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/revocation"
+)
+
+// maxConcurrentRevocationCount bounds the requests of runRevocations.
+const maxConcurrentRevocationCount = 16
+
+// reconcileRevocations passes on the revocations that an operator's emergency has decided and the ledger lacks.
+// One that the CA has inferred waits for its commit, which the lease fences.
+func (m *member) reconcileRevocations(routers []*managedRouter) {
+	var requests []revocation.Request
+	for _, router := range routers {
+		for _, key := range router.machine.Keys {
+			if cause := key.RevokedBy; key.State == api.KeyRevoked && !key.IsAcknowledged() && !key.PublishedAt.IsZero() &&
+				cause.Emergency && cause.Actor != rollover.ActorRecovery && !m.ledger.IsKeyRevoked(m.ledger.Member, key.SKI) {
+				requests = append(requests, revocation.Request{
+					SKI: key.SKI, Actor: cause.Actor, RequestedAt: key.RevocationRequestedAt, Reason: cause.Reason, SuspectedAt: cause.SuspectedAt,
+				})
+			}
+		}
+	}
+	if !slices.Equal(requests, m.revocations.loadValue()) {
+		m.revocations.storeValue(requests)
+	}
+}
+
+// runRevocations has any replica admit those revocations beside their commit, so that they reach the routers without a leader.
+func (m *member) runRevocations(ctx context.Context) error {
+	isAdmitted := map[model.SKI]bool{}
+	for ctx.Err() == nil {
+		requests := m.revocations.consumeValue()
+		if len(requests) == 0 {
+			clear(isAdmitted)
+		}
+		requests = slices.DeleteFunc(slices.Clone(requests), func(request revocation.Request) bool { return isAdmitted[request.SKI] })
+		delay := m.Settings.Cycle.Duration()
+		for chunk := range slices.Chunk(requests, maxConcurrentRevocationCount) {
+			for index, err := range m.sendRevocations(ctx, chunk) {
+				isAdmitted[chunk[index].SKI] = err == nil
+			}
+			delay = computeMaxRetryDelay(m.Settings.Cycle.Duration())
+		}
+		m.revocations.waitForChange(ctx, delay)
+	}
+	return nil
+}
+
+func (m *member) sendRevocations(ctx context.Context, requests []revocation.Request) []error {
+	ctx, cancel := context.WithTimeout(ctx, ca.RecordTimeout)
+	defer cancel()
+	results := make([]error, len(requests))
+	var calls sync.WaitGroup
+	for index, request := range requests {
+		calls.Go(func() { _, results[index] = m.Repository.RevokeKey(ctx, request) })
+	}
+	calls.Wait()
+	return results
+}

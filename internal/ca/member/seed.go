@@ -1,0 +1,167 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/authority/logclient"
+	"pathseal.example/pathseal/internal/authority/memberlog"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+// unseededState stands in for the log until the CA has seeded it, which waits until every replica is upgraded from v0.3.0.
+type unseededState struct {
+	mutex sync.Mutex
+	// imported is nil before the first read-back. It includes the outbox as of then.
+	imported *memberlog.State
+	// events have been decided since. The seed commits importEvents, and the outbox the others.
+	events, importEvents []authority.Event
+}
+
+func (u *unseededState) addEvents(events ...authority.Event) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.imported != nil {
+		u.events = append(u.events, events...)
+	}
+}
+
+// getState returns the member's state. isKnown is false while the host has neither a part of the log nor a state to seed it with.
+func (h *hostLog) getState() (state memberlog.State, isKnown bool) {
+	u := &h.unseeded
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if view := h.GetView(); view.Revision > 0 {
+		u.imported, u.events = nil, nil
+		return view.State, true
+	} else if u.imported == nil {
+		file := h.file.Load()
+		return memberlog.State{Routers: file.Routers, ROAs: file.ROAs}, false
+	}
+	*u.imported, u.events = u.imported.ApplyEvents(u.events), nil
+	return *u.imported, true
+}
+
+// importState sets the seed, unless there is a log: the state of a CA of v0.3.0, or the file of a new enrolment.
+// enrolments is from the record or the disk. After a takeover, the file may be outdated and adds only routers.
+func (h *hostLog) importState(enrolments map[string]rollover.Enrolment, readBack publisher.ReadBack) {
+	if _, isKnown := h.getState(); isKnown {
+		return
+	}
+	file, decisions := h.file.Load(), h.node.Ledger.GetView().State
+	isInherited := readBack.IsTakeover && readBack.HasPublishedROAs
+	routers := map[string]memberlog.Router{}
+	for name, stored := range enrolments {
+		isRemoval := func(removal memberlog.Removal) bool {
+			return removal.Name == name && !removal.Time.Before(stored.StartedAt)
+		}
+		if !stored.StartedAt.IsZero() && !stored.IsUnconfirmed && !slices.ContainsFunc(file.Removals, isRemoval) {
+			if stored.ASN == h.author.Member {
+				stored.ASN = 0
+			}
+			routers[name] = memberlog.Router{
+				Name: name, Address: stored.Address, ASN: stored.ASN, StandardRTR: stored.StandardRTR, External: stored.External,
+			}
+		}
+	}
+	for _, router := range file.Routers {
+		if !isInherited || routers[router.Name].Name == "" {
+			routers[router.Name] = router
+		}
+	}
+	member := decisions.GetMember(h.author.Member)
+	var events []authority.Event
+	for _, router := range memberlog.SortRouters(slices.Collect(maps.Values(routers))) {
+		// A new enrolment does not inherit what an intruder has decommissioned.
+		if removal := decisions.GetRouter(member.ASN, router.Name).Decommission; removal.Position > member.Certification.Position {
+			delete(routers, router.Name)
+		} else if removal.IsSet() {
+			events = append(events, h.author.EnrolRouter(router)...)
+		}
+	}
+	state := memberlog.State{Routers: memberlog.SortRouters(slices.Collect(maps.Values(routers))), ROAs: readBack.ListPayloads()}
+	if !isInherited {
+		state.ROAs = state.ROAs.AddPayloads(file.ROAs)
+	}
+	if freeze := member.Freeze; freeze.Position > member.Certification.Position {
+		state = state.ApplyEvents([]authority.Event{memberlog.Author{Actor: freeze.Actor}.SetFreeze(true)})
+	} else if isFrozen := file.Freeze && !isInherited; isFrozen || freeze.IsSet() {
+		events = append(events, h.author.SetFreeze(isFrozen))
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	queued, _ := h.ListQueued() // Log.Run reports a damaged outbox.
+	h.unseeded.mutex.Lock()
+	defer h.unseeded.mutex.Unlock()
+	h.unseeded.imported, h.unseeded.importEvents = new(state.ApplyEvents(slices.Concat(events, queued))), events
+	notify.Send(h.changed)
+}
+
+// addSeed makes change start the log.
+func (h *hostLog) addSeed(change *logclient.Change[memberlog.State]) {
+	state, _ := h.getState()
+	h.unseeded.mutex.Lock()
+	defer h.unseeded.mutex.Unlock()
+	change.Seed, change.Events = &state, slices.Concat(h.unseeded.importEvents, change.Events)
+}
+
+// writeWithoutLog applies change through the separate requests of v0.3.0.
+func (h *hostLog) writeWithoutLog(
+	ctx context.Context, change logclient.Change[memberlog.State], entries []ledger.Entry,
+) (position model.Position, err error) {
+	repository := h.node.Repository
+	if len(entries) > 0 {
+		_, err = repository.AppendEntries(ctx, entries...) // The caller has omitted those that the ledger refuses.
+	}
+	if err == nil && change.Record != nil {
+		err = repository.WriteRecord(ctx, change.Record)
+	}
+	if err == nil && change.Routers != nil {
+		err = repository.PutRouterList(ctx, *change.Routers)
+	}
+	if err != nil || !hasObjects(change.Objects, change.UploadID) {
+		return position, err
+	}
+	return repository.PublishUpload(ctx, change.Objects, change.UploadID)
+}
+
+func hasObjects(objects []publication.Change, uploadID uint64) bool {
+	return len(objects) > 0 || uploadID != 0
+}
+
+// listEnrolments returns the routers' settings from before the log: those of record after a takeover, and otherwise those of the disk.
+func (m *member) listEnrolments(record memberState, isTakeover bool) map[string]rollover.Enrolment {
+	enrolments := map[string]rollover.Enrolment{}
+	for name, router := range m.routers {
+		enrolments[name] = router.machine.Enrolment
+	}
+	for name, state := range record.Routers {
+		if isTakeover || enrolments[name].StartedAt.IsZero() {
+			enrolments[name] = state.Enrolment
+		}
+	}
+	return enrolments
+}
+
+// updateEnrolment keeps the router's settings in its state for as long as there is no log.
+func (r *managedRouter) updateEnrolment(hasLog bool, now time.Time) {
+	if hasLog || r.machine.Policy.Decommissioned {
+		r.machine.Enrolment = rollover.Enrolment{}
+		return
+	}
+	r.machine.Enrolment = rollover.Enrolment{
+		StartedAt: clock.SelectEarlier(cmp.Or(r.machine.Enrolment.StartedAt, now), now),
+		Address:   r.settings.Address, ASN: r.settings.ASN, StandardRTR: r.settings.StandardRTR, External: r.settings.External,
+	}
+}

@@ -1,0 +1,33 @@
+# A member's state in its log
+
+**Problem.** In v0.3.0 a member's routers, ROAs and freeze stood in its file, `routers.json`, the member record, the ledger and the published
+objects. Each start and takeover guessed which was newest, with `config_epoch`, six fields for the freeze, inherited ASNs and addresses, and the last
+eight replaced ROA sets. Bugs 270, 335, 336, 444 and 456 had no local fix, and a standby that restarted after its takeover withdrew 5 of 20 ROAs.
+
+**Choice.** `authority/memberlog` folds the log into routers, ROAs, the freeze and the certificates of unrevoked keys. A file is a source of events:
+a host submits the difference from the version that it last applied. The state is four slices and no goroutine, so one process can hold many.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where are revocations, emergencies and quarantines? | A second copy in the fold; the ledger, which the repository derives from the same commits | The ledger. The rollover machine already obeys it, and it also has what the federation and the replicas revoke. |
+| Why are certificates in the log? | Reading them from the publication point fails after a recovery: it lacks later keys (173), or has them under a CA key that the standby cannot verify (444). | About 1.2 kB per key in the log, removed by its revocation |
+| What does a start do with a deletion? | Forget it; keep it for the next reload | ROAs, settings and the freeze wait for a reload, as an operator who has edited the file expects. An absent router is forgotten, so that no unrelated reload [revokes its keys](router-enrolment.md). |
+| A changed `[[router]]` table | Submit the table; submit the changed settings | The settings. Otherwise a new address in an outdated file would bring back its `asn`. |
+| ROA events | One per payload; one binary difference per reload | The difference, about 7 bytes for an IPv4 payload before Base64. A replay drops only the payloads that a later commit names. |
+| Before every replica is upgraded | Refuse to run; hold configuration changes; act on the future seed | The seed and the outbox, written through v0.3.0's requests (`member/seed.go`). The next release can delete that. |
+| Who may have signed the log? | Only keys that the host holds or derives | Also the ledger's CA keys, at a host without a copy. Otherwise a recovery from before two CA key rollovers would lock it out. |
+
+**The emergency's path.** The publisher, the record, the router list and the ledger each had a writer, and every step waited for `routers.json`.
+Now a publication carries the pending events and the record, progress waits up to a second for the revocation's commit, and an emergency saves in the
+background: a lost save is a restored disk, which the CA already handles.
+
+**Keys.** `Key.State` is typed, with one table of transitions. Its `Retirement` has a cause and a deadline that only tighten, and survive the adoption of a record.
+Rollovers still list the keys that they drain, because their results and statuses are per rollover.
+
+**Wait for replacement ROAs (428).** The timeout of half a cycle withdrew the ROAs that were not signed yet. It is gone. An emergency's revocation no longer needs
+the publication to reach Pathseal routers, so the emergency now waits up to 0.1 cycle too.
+
+**Cost.** A deletion needs a reload, not a restart. An unchanged reload no longer makes an outdated file the truth; `ca apply-config` does.
+
+**What failed.** Calling a router only at its enrolled address. Each CA of a lab reaches a router through its own proxy, as hosts in different
+management networks do, so every standby raised the alarm and used the other host's path. The file's address comes first again, and the log's is the fallback.
