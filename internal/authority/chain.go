@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -27,6 +28,9 @@ func (l *Link) CanFollow(revision uint64, hash Hash) bool {
 	return l.Revision == revision+1 && l.Previous == hash || l.Revision > revision+1 && l.HasCheckpoint
 }
 
+// GetOrigin identifies the decision in l, which is the same for a commit and all of its replays.
+func (l *Link) GetOrigin() Hash { return cmp.Or(l.ReplayOf, l.Hash) }
+
 // ForkedLink is a commit that a recovery has lost, of a log that has continued differently since revision Base.
 type ForkedLink struct {
 	Link
@@ -39,7 +43,7 @@ type Chain struct {
 	Links []Link
 	// Hashes has those of the latest consecutive revisions, and ends with the head's.
 	Hashes []Hash
-	// Forked waits, in order, for a commit whose ReplayOf names it. Replayed has the latest of those names.
+	// Forked waits, in order, for a commit whose ReplayOf names its origin. Replayed has the latest values of ReplayOf.
 	Forked   []ForkedLink
 	Replayed []Hash
 }
@@ -73,10 +77,17 @@ func (c Chain) Append(links ...Link) Chain {
 		c.Hashes = appendBounded(c.Hashes, link.Hash)
 		if !link.ReplayOf.IsZero() {
 			c.Replayed = appendBounded(c.Replayed, link.ReplayOf)
-			c.Forked = slices.DeleteFunc(slices.Clone(c.Forked), func(forked ForkedLink) bool { return forked.Hash == link.ReplayOf })
+			if index := slices.IndexFunc(c.Forked, func(forked ForkedLink) bool { return forked.GetOrigin() == link.ReplayOf }); index >= 0 {
+				c.Forked = slices.Concat(c.Forked[:index], c.Forked[index+1:])
+			}
 		}
 	}
 	return c
+}
+
+// HasOrigin reports whether the log has the decision origin, or a replay of it.
+func (c Chain) HasOrigin(origin Hash) bool {
+	return slices.Contains(c.Hashes, origin) || slices.Contains(c.Replayed, origin)
 }
 
 func appendBounded(hashes []Hash, hash Hash) []Hash {
@@ -156,17 +167,21 @@ func (c Chain) PlanMerge(sequence []Link, isHeadRecovered bool) (merge Merge, er
 	if base > 0 && c.GetHead().LacksCommit(base, first.Previous) {
 		base = 0 // The fork precedes the sequence, so any commit of c may be later.
 	}
+	isKnown, isWaiting := map[Hash]bool{}, map[Hash]bool{}
+	for _, origin := range slices.Concat(c.Hashes, c.Replayed) {
+		isKnown[origin] = true
+	}
 	byteCount := 0
-	isKnown := map[Hash]bool{}
 	for _, forked := range c.Forked {
 		byteCount += len(forked.Content)
-		isKnown[forked.Hash] = true
+		isKnown[forked.GetOrigin()], isWaiting[forked.Hash] = true, true
 	}
-	for _, hash := range c.Replayed {
-		isKnown[hash] = true
+	// A known decision is replayed too if an unknown one follows it. That replay has no events, and shows that the two are no conflict.
+	for len(missing) > 0 && isKnown[missing[len(missing)-1].GetOrigin()] {
+		missing = missing[:len(missing)-1]
 	}
 	for _, link := range missing {
-		if !isKnown[link.Hash] {
+		if !isWaiting[link.Hash] {
 			byteCount += len(link.Content)
 			merge.Forked = append(merge.Forked, ForkedLink{link, base})
 		}

@@ -78,7 +78,7 @@ type Commit struct {
 	Checkpoint []byte
 	// Operator is the TLS identity for which the repository wrote this commit, which is then unsigned.
 	Operator string
-	// ReplayOf is set if Events repeat those of a commit that was made on top of revision ReplayBase and is not in the log.
+	// ReplayOf, unless it is zero, is the origin of a decision that this commit repeats. That shared the log up to revision ReplayBase.
 	ReplayOf   Hash
 	ReplayBase uint64
 

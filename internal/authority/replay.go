@@ -30,20 +30,30 @@ func ApplyCommits[State any](fold Fold[State], state State, sequence []*Commit) 
 }
 
 // SelectReplayEvents returns those of lost, which were decided on top of revision base, that no commit of chain has overtaken.
-// A replay with that base or an earlier one precedes lost. If chain no longer has every commit since base, each subject may have changed.
+// A decision that the fork has too, or that was replayed with an earlier base, overtakes nothing. If chain no longer has every commit
+// since base, each subject may have changed.
 func SelectReplayEvents[State any](fold Fold[State], chain Chain, base uint64, lost []Event) (selected []Event, err error) {
 	links := chain.ListLinksAfter(base)
 	if len(links) > 0 && links[0].Revision > base+1 {
 		return slices.DeleteFunc(slices.Clone(lost), func(event Event) bool { return fold.GetSubject(event) != "" }), nil
 	}
-	var later []Event
-	for _, link := range links {
-		commit, _, err := DecodeCommit(link.Content)
-		if err != nil {
+	commits := make([]*Commit, len(links))
+	isEarlier := map[Hash]bool{}
+	for index, link := range links {
+		if commits[index], _, err = DecodeCommit(link.Content); err != nil {
 			return nil, err
 		}
-		if commit.ReplayOf.IsZero() || commit.ReplayBase > base {
-			later = append(later, commit.Events...)
+		if !link.ReplayOf.IsZero() && commits[index].ReplayBase <= base {
+			isEarlier[link.ReplayOf] = true
+		}
+	}
+	for _, forked := range chain.Forked {
+		isEarlier[forked.GetOrigin()] = isEarlier[forked.GetOrigin()] || forked.Base == base
+	}
+	var later []Event
+	for index, link := range links {
+		if !isEarlier[link.GetOrigin()] {
+			later = append(later, commits[index].Events...)
 		}
 	}
 	isChanged := map[string]bool{}

@@ -66,3 +66,7 @@ func synchronizeLog(t testing.TB, log *testLog) (view testView) {
 func setValue(name, value string) testChange {
 	return testChange{Events: []authority.Event{logtest.NewEvent(name, value)}, WithoutLease: true}
 }
+
+func newLogWrite(commit *authority.Commit, key crypto.Signer) publication.LogWrite {
+	return publication.LogWrite{Log: commit.Log, Head: commit.Previous, Commit: testutil.Must(commit.Encode(key)).Content, WithoutLease: true}
+}

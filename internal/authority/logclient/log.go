@@ -261,7 +261,11 @@ func (l *Log[State]) buildReplay(base *snapshot[State]) (Change[State], error) {
 		l.options.Logger.Warn("lost commit of an unknown key discarded", "log", l.options.ID.String(), "key", lost.Signer)
 		events = nil
 	}
-	return l.rebaseEvents(base, lost.Hash, base.chain.Forked[0].Base, events)
+	forked := base.chain.Forked[0]
+	if base.chain.HasOrigin(forked.GetOrigin()) {
+		events = nil
+	}
+	return l.rebaseEvents(base, forked.GetOrigin(), forked.Base, events)
 }
 
 func (l *Log[State]) rebaseEvents(

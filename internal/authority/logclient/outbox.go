@@ -118,7 +118,7 @@ func (l *Log[State]) visitOutbox(visit func(path string, hash authority.Hash, qu
 func (l *Log[State]) drainOutbox(ctx context.Context) error {
 	return l.visitOutbox(func(path string, hash authority.Hash, queued *outboxFile) error {
 		_, err := l.commitSnapshot(ctx, func(base *snapshot[State]) (Change[State], error) {
-			if slices.Contains(base.chain.Replayed, hash) {
+			if base.chain.HasOrigin(hash) {
 				return Change[State]{}, nil
 			}
 			return l.rebaseEvents(base, hash, queued.Base, queued.Events)
