@@ -24,6 +24,32 @@ const (
 	smallCommitBytes = 16 << 10
 )
 
+// The ledger's part of one Raft entry has at most maxLedgerEventBytes, in which an event counts as ledgerEventBytes and its texts.
+const (
+	maxLedgerEventBytes = 4 << 20
+	ledgerEventBytes    = 256
+)
+
+var errLedgerEventsTooLarge = httpapi.Errorf(http.StatusBadRequest,
+	"the events of a commit that enter the ledger exceed the limit of %d bytes", maxLedgerEventBytes)
+
+// countAdmissible returns how many of the first commits fit into one Raft entry with their ledger entries.
+func countAdmissible(commits []*authority.Commit) int {
+	byteCount := 0
+	for index, commit := range commits {
+		for _, event := range commit.Events {
+			if event.Kind.IsAppendable() {
+				byteCount += ledgerEventBytes + len(event.Actor) + len(event.Reason) + len(event.ID) + len(event.Router) +
+					len(event.Subject) + len(event.Cause) + len(event.Proof)
+			}
+		}
+		if byteCount > maxLedgerEventBytes {
+			return index
+		}
+	}
+	return len(commits)
+}
+
 // checkLogSigner returns nil if the key signer may sign the head of log id. Status 403 is final, and 425 is not.
 func (s *state) checkLogSigner(issuers issuerIndex, id authority.ID, signer model.SKI) error {
 	isCertified := slices.ContainsFunc(s.addRolloverKeys(id.ASN, issuers[id.ASN]), func(certificate *rpki.Certificate) bool {
@@ -145,13 +171,18 @@ func (s *state) buildLogMerge(
 	if err := s.checkLogQuota(id, merge); err != nil {
 		return nil, err
 	}
+	commits = commits[len(commits)-len(merge.Appended):]
+	commits = commits[:countAdmissible(commits)]
+	if merge.Appended = merge.Appended[:len(commits)]; merge.IsEmpty() {
+		return nil, errLedgerEventsTooLarge
+	}
 	proposal := &command{ASN: id.ASN, Lease: s.getPublisher(id.ASN).Lease.ID, Log: log.newCommand(merge).stageContents(log)}
 	proposal.Log.IsPush = true
 	if len(proposal.Log.Piece) > 0 {
 		return proposal, nil
 	}
 	var events []authority.Event
-	for _, commit := range commits[len(commits)-len(merge.Appended):] {
+	for _, commit := range commits {
 		events = append(events, commit.ListImportedEvents()...)
 	}
 	// A refused event is one that a later entry has overtaken.

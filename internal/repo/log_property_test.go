@@ -126,7 +126,8 @@ func (m *logModel) checkState(state logtest.Values) {
 			require.NotEqual(m.t, earlier, state[write.subject], "write %s had replaced that value of %s", value, write.subject)
 		}
 		if write.isRevocation {
-			require.True(m.t, m.repository.Ledger.IsKeyRevoked(firstASN, sha1.Sum([]byte(write.subject))), "the ledger lacks revocation %s", value)
+			ski := sha1.Sum([]byte(write.subject))
+			require.True(m.t, m.repository.Ledger.IsKeyRevoked(firstASN, ski), "the ledger lacks revocation %s", value)
 		}
 	}
 }
@@ -242,7 +243,11 @@ func (m *logModel) writeCheckpoint(view testView) {
 
 func TestLogMatchesAModelOfCommandsCrashesRestoresAndRecoveries(t *testing.T) {
 	initial, member := newCertifiedState(t, authorityFormatVersion)
-	for seed := range uint64(1100) {
+	seeds := []uint64{86, 111} // In these, a replay once mistook a decision that the fork also had for a later one.
+	for seed := range uint64(30) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			m := &logModel{

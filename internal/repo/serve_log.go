@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/authority"
@@ -68,10 +69,19 @@ func (r *replica) readLog(request *http.Request, read api.LogRead) (api.LogPage,
 
 func (s *writeServer) pushLog(request *http.Request) (api.LogPushResult, error) {
 	caller := httpapi.GetCaller(request)
+	if !caller.IsFederation() { // A member's pushes take at most one processor.
+		mutex, _ := s.pushMutexes.LoadOrStore(caller.ASN, new(sync.Mutex))
+		mutex.(*sync.Mutex).Lock()
+		defer mutex.(*sync.Mutex).Unlock()
+	}
 	var push api.LogPush
 	err := httpapi.ReadBoundedJSON(request, caller.ASN, publication.MaxMessageBytes, &push)
 	if err == nil {
 		err = cmp.Or(checkLogHolder(request, push.Log), s.replica.view.Load().state.checkNotRevoked(caller.ASN))
+	}
+	if err == nil && authority.CountPushable(push.Commits) < len(push.Commits) {
+		err = httpapi.Errorf(http.StatusRequestEntityTooLarge,
+			"the push exceeds the limit of its size or of %d events", authority.MaxPushEventCount)
 	}
 	if err != nil {
 		return api.LogPushResult{}, err
@@ -118,6 +128,9 @@ func readLogWrite(request *http.Request) (write *logWrite, err error) {
 	write.commit, write.link, err = authority.DecodeCommit(write.Commit)
 	if err == nil && (write.commit.Log != write.Log || write.commit.Previous != write.Head || write.commit.Operator != "") {
 		err = errors.New("the commit must be signed, belong to the request's log and follow its head")
+	}
+	if err == nil && countAdmissible([]*authority.Commit{write.commit}) == 0 {
+		err = errLedgerEventsTooLarge
 	}
 	if err != nil {
 		return nil, httpapi.Errorf(http.StatusBadRequest, "%w", err)

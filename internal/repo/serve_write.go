@@ -51,6 +51,8 @@ type writeServer struct {
 	replacementMutex sync.Mutex
 	// activeQueryCounts maps a queryKind to an *atomic.Int32.
 	activeQueryCounts sync.Map
+	// pushMutexes maps an ASN to a *sync.Mutex.
+	pushMutexes sync.Map
 	// removalBarriers maps an ASN to the removalCheck, without a serial, of the last barrier that this replica has committed.
 	removalBarriers sync.Map
 	// unpreparedRemovals maps an ASN to the last removalCheck that found a shared ROA.

@@ -21,11 +21,7 @@ import (
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
-const (
-	copyFormat = "pathseal authority log 1"
-	// maxPushBytes keeps a push, in Base64, below publication.MaxMessageBytes.
-	maxPushBytes = 48 << 20
-)
+const copyFormat = "pathseal authority log 1"
 
 // Repository is the part of publication.Client that this package uses.
 type Repository interface {
@@ -235,8 +231,8 @@ func (c *logCopy[State]) mergeWithRepository(
 	missing := head.SelectMissing(history)
 	shared := history[:len(history)-len(missing)]
 	var result api.LogPushResult
-	for rest := missing; len(rest) > 0 && result.Refusal == ""; {
-		push := api.LogPush{Log: c.id, Commits: authority.ListContents(rest, maxPushBytes)}
+	for rest := authority.ListContents(missing, math.MaxInt); len(rest) > 0 && result.Refusal == ""; {
+		push := api.LogPush{Log: c.id, Commits: rest[:authority.CountPushable(rest)]}
 		var err error
 		if result, err = repository.PushLog(ctx, push); err != nil {
 			return nil, nil, fmt.Errorf("push %d commits of %s that the repository has lost: %w", len(rest), c.id, err)
