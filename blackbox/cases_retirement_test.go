@@ -5,9 +5,10 @@ package blackbox
 import "time"
 
 const (
-	checkRetiredRouteStays = "P2 a route under a retired key stays in use, unsigned"
-	checkStolenRouteGoes   = "P4 routes under a retired key go when it becomes a stolen one"
-	checkRevokedHopStays   = "P4 a request for unsigned routes readmits no revoked hop"
+	checkRetiredRouteStays  = "P2 a route under a retired key stays in use, and goes unsigned to a standard peer"
+	checkStolenRouteGoes    = "P4 routes under a retired key go when it becomes a stolen one"
+	checkRevokedSignerStops = "P5 a signer whose peers name its key as revoked sends its routes unsigned"
+	checkRevokedHopStays    = "P4 a signer that has stopped signing readmits no revoked hop"
 	// longHoldTime keeps a stalled session open for a whole case.
 	longHoldTime = "--hold-time 80s"
 )
@@ -82,7 +83,7 @@ var retirementCases = []faultCase{
 	newStolenKeyCase("member_revokes_retired_key", func(l *caseLab, ski string) { l.requireCommand("key revoke %s", ski) }),
 	{name: "neighbours_of_revoked_signer_restart", run: func(l *caseLab) {
 		l.revokeIsolatedSigner("a")
-		l.expectAlarm("unsigned_fallback")
+		l.expectState(checkRevokedSignerStops, "d", coveredPrefix, stateUnsigned, l.Cycle)
 		l.sleepCycles(2)
 		for _, id := range []string{"router:b", "router:c", "router:b"} {
 			l.crashNodes(id)()
@@ -118,7 +119,7 @@ var retirementCases = []faultCase{
 		l.injectValidRoutes([]*router{l.Topology.findRouter("b")}, l.readSigningKey(originRouter))
 		prefix := l.copyRecord().Injections[0].Prefix
 		l.revokeIsolatedSigner("b")
-		l.expectState("P2 a revoked signer is asked for unsigned routes", "d", prefix, stateUnsigned, l.Cycle)
+		l.expectState(checkRevokedSignerStops, "d", prefix, stateUnsigned, l.Cycle)
 		l.requireRollover(originRouter, "--emergency")
 		l.expectState(checkRevokedHopStays, "d", prefix, stateAbsent, l.Cycle)
 		time.Sleep(deliveryAllowance)

@@ -133,7 +133,7 @@ func (c *checker) checkShownRoute(s sample, route shownRoute, r *router) {
 	checkThat := func(name string, holds bool) {
 		c.checkThat(name, holds, s.Start, "%s shows %s from %s as %s under view %+v", s.Router, s.Prefix, route.Peer, route.State, s.View)
 	}
-	isSigned := route.State == "valid" || route.State == "stale"
+	isSigned := route.State == "valid" || route.State == "stale" || route.State == "retired"
 	if forgery := c.injected[s.Prefix]; forgery.Mutation != "" && !forgery.Replaces {
 		checkThat("P1 a forgery is never shown as usable",
 			!isSigned && (forgery.Mutation == stripSignatures || !route.Best && route.State != "unsigned"))
@@ -147,7 +147,7 @@ func (c *checker) checkShownRoute(s sample, route shownRoute, r *router) {
 	c.checkSignedPath("shown", r, r.ASN, update{Time: s.End, Prefix: s.Prefix, Hops: route.Hops, Set: newPrefixSet(route.PrefixSet...)})
 	for _, h := range route.Hops {
 		if key := c.keys[h.SKI]; key != nil {
-			checkThat("P1 a usable route has no key that its view revokes", key.revokedSerial > s.View.Serial)
+			checkThat("P1 a valid route has no key that its view revokes", route.State == "retired" || key.revokedSerial > s.View.Serial)
 			checkThat("P4 no route is valid two cycles after a revocation",
 				route.State == "stale" || !c.isSuperseded(key.revokedSerial-1, s.Start.Add(-2*c.Cycle)))
 		}

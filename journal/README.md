@@ -39,6 +39,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [rtr-extensions](rtr-extensions.md) | Position, age and reports as extra PDUs after ALPN | They change atomically with the keys, and standard peers see none |
 | [rpki-validation](rpki-validation.md) | Cache what does not depend on time, and walk the whole tree | A key change among 950,000 payloads: 1,452 ms to 1.1 ms |
 | [unsigned-fallback](unsigned-fallback.md) | A router that cannot get a key asks for those routes unsigned | A cut-off router loses none of 950,000 routes |
+| [one-fallback](one-fallback.md) | Only a stale router takes a session unsigned; `retired` is a derived label | Four messages and three reasons fewer |
 | [retired-keys](retired-keys.md) | Routes under a retired key stay as unsigned ones; revoked signers are asked too | Four reproductions lose no route |
 | [withdrawn-keys](withdrawn-keys.md) | Views remember withdrawn keys for 90 days and carry retired ones | No revoked route returns behind a standard cache |
 

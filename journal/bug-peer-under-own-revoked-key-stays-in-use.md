@@ -12,3 +12,5 @@ unsigned, three cycles later.
 It only cuts off the networks behind an honest peer. `require_bgpsec` rejects both forms.
 
 The expected-failure test is [its script](../knownissues/scripts/peer-under-own-revoked-key-stays-in-use).
+
+**Fixed** with the relay: [a revoked key is rejected on every hop](one-fallback.md).

@@ -14,4 +14,4 @@ them needs a new message, so the change was dropped.
 
 **It is a regression that stays.** The fix of bug 401 stays, because without it routes under a stolen key stay in use without limit.
 
-The expected-failure test is [its script](../knownissues/scripts/rollover-withdraws-downgraded-routes).
+**Fixed** by [rejecting a peer's own revoked key](one-fallback.md): such routes no longer exist.

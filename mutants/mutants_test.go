@@ -13,7 +13,7 @@ var (
 		canBeSigned :=`},
 		{"router/egress/packed_batch.go", "b.dequeueResigns(tx, selected, set)", ""},
 	}
-	disableFallback = edit{"router/fallback/fallback.go", "if mayRequest {", "if false && mayRequest {"}
+	disableFallback = edit{"router/fallback/fallback.go", "isPermitted := observed.IsStale", "isPermitted := false && observed.IsStale"}
 )
 
 // ignoreSignatures accepts a bad signature at each hop index for which condition is true.
@@ -109,7 +109,7 @@ const tlsSimulation = "TestNoTakeoverOrRestoreBringsBackACredentialOrARoot"
 var testMutants = []testMutant{
 	{
 		name:      "a TLS revocation covers only the certificates that its host has issued",
-		edits:     []edit{{"node/identity/revocation_list.go", "return !r.getSubjectTime(holder).Before(certificate.NotBefore)", "return false"}},
+		edits:     []edit{{"node/identity/revocation_list.go", "return !r.getSubjectTime(holder).Before(getIssueTime(certificate))", "return false"}},
 		directory: "node/identity", test: tlsSimulation,
 	},
 	{

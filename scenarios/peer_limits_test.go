@@ -16,6 +16,7 @@ import (
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 func TestSigningRouterRefusesAPeerWithoutHoldTimer(t *testing.T) {
@@ -72,20 +73,22 @@ func relayMessages(output, input net.Conn, isRelayed func(messageType bgp.Messag
 	}
 }
 
-func TestPeerThatIgnoresTheFallbackHoldsNoDrain(t *testing.T) {
+func TestRouteRefreshEndsTheDrainOfAPeerThatHasNotResigned(t *testing.T) {
 	star := initStar(t, false)
 	var isFaulty atomic.Bool
-	// Once isFaulty is set, the existing connection loses its UPDATEs and the messages of negotiated features.
+	// From when isFaulty is set until a ROUTE-REFRESH, the connection loses its UPDATEs and the messages of negotiated features.
 	star.relaySession("router:a", "router:b", func(output, input net.Conn) {
-		isLaterConnection := isFaulty.Load()
 		relayMessages(output, input, func(messageType bgp.MessageType, body []byte) bool {
-			isFeature := messageType == bgp.TypeRouteRefresh && bgp.ExtensionSubtype(body[2]) >= bgp.SubtypeUnsignedFallback
-			return isLaterConnection || !isFaulty.Load() || messageType != bgp.TypeUpdate && !isFeature
+			if messageType == bgp.TypeRouteRefresh && bytes.Equal(body, bgp.AppendRouteRefresh(nil, bgp.IPv4)[bgp.HeaderLength:]) {
+				isFaulty.Store(false)
+			}
+			isFeature := messageType == bgp.TypeRouteRefresh && bgp.ExtensionSubtype(body[2]) >= bgp.SubtypeMissingKeys
+			return !isFaulty.Load() || messageType != bgp.TypeUpdate && !isFeature
 		})
 	})
 	labtest.UpLab(t, star.Inventory)
 	star.watchRoutes("b", "c", "l")
 	isFaulty.Store(true)
-	assert.False(t, star.rollKey("a", "--allow-fallback").Overridden)
+	assert.Equal(t, api.DrainComplete, star.rollKey("a").DrainResult)
 	star.waitForSignedRoutes()
 }

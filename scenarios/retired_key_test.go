@@ -11,26 +11,25 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-func TestRoutesOfAPeerThatDoesNotResignStayUnsignedAfterTheRevocation(t *testing.T) {
+var starRetired = api.BestCounts{Retired: starPrefixCount}
+
+func TestRoutesOfAPeerThatDoesNotResignAreRetiredAfterTheRevocation(t *testing.T) {
 	l := startStandardPeerLab(t, birdGracefulRestart)
 	l.rollKey("a", "--allow-fallback")
-	l.waitForSessionFallback(api.FallbackKeyRetired)
-	l.waitForBest(starUnsigned, "b")
+	l.waitForBest(starRetired, "b")
 	l.signRoutes()
-
-	// The request ends 1.5 cycles after the revocation, and the routes that b then gets are under the new key.
 	l.waitForBest(starValid, "b")
-	assert.EqualValues(t, 3, l.transit.sessionCount.Load())
+	assert.EqualValues(t, 1, l.transit.sessionCount.Load())
 	assert.Zero(t, l.observer.withdrawalCount.Load())
 }
 
-func TestRoutesOfAPeerThatNeverResignsGoWithTheRequest(t *testing.T) {
+func TestRoutesOfAPeerThatNeverResignsGoAfterTheirRetirement(t *testing.T) {
 	l := startStandardPeerLab(t, birdGracefulRestart)
 	l.rollKey("a", "--allow-fallback")
 	testutil.WaitUntil(t, starTimeout, "the observer has no route", func() bool { return l.observer.countReceived() == 0 })
 	time.Sleep(starCycle)
 	assert.Zero(t, l.observer.countReceived())
-	assert.EqualValues(t, 3, l.transit.sessionCount.Load())
+	assert.EqualValues(t, 1, l.transit.sessionCount.Load())
 }
 
 func TestRouterThatTheDrainSkippedKeepsItsRoutesWhenItHealsBeforeTheResignsArrive(t *testing.T) {
@@ -45,7 +44,7 @@ func TestRouterThatTheDrainSkippedKeepsItsRoutesWhenItHealsBeforeTheResignsArriv
 	})
 	star.rollKey("a")
 	heal()
-	star.waitForBest(starUnsigned, "c")
+	star.waitForBest(starRetired, "c")
 	resume()
 	healCustomer()
 	star.checkRecovery()

@@ -36,7 +36,7 @@ func TestSignerThatCannotLearnOfItsRevocationStaysReachableUnsigned(t *testing.T
 	star.checkRecovery()
 }
 
-func TestRequestToARevokedSignerReadmitsNoRouteWithARevokedEarlierHop(t *testing.T) {
+func TestSignerThatStopsSigningReadmitsNoRouteWithARevokedEarlierHop(t *testing.T) {
 	t.Parallel()
 	for name, order := range map[string][]string{"origin first": {"a", "b"}, "signer first": {"b", "a"}} {
 		t.Run(name, func(t *testing.T) {
@@ -49,7 +49,7 @@ func TestRequestToARevokedSignerReadmitsNoRouteWithARevokedEarlierHop(t *testing
 				star.rollKey(router, "--emergency")
 			}
 			expected := api.RouteSummary{
-				Best: api.BestCounts{Unsigned: 1}, Received: api.ReceivedCounts{Unsigned: 1, Invalid: starPrefixCount},
+				Best: api.BestCounts{Unsigned: 1}, Received: api.ReceivedCounts{Unsigned: 1},
 			}
 			star.waitForRouter("c", "only b's own prefix", func(status api.RouterStatus) bool { return status.Routes == expected })
 			require.Never(t, func() bool {

@@ -2,7 +2,6 @@ package scenarios
 
 import (
 	"net/netip"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -90,11 +89,11 @@ func (l *standardPeerLab) rollOriginKey(flags ...string) {
 	l.rollKey("a", flags...)
 }
 
-func (l *standardPeerLab) waitForSessionFallback(reason string) {
-	testutil.WaitUntil(l.t, starTimeout, "b restarts the session for "+reason, func() bool {
+func (l *standardPeerLab) waitForFallback() {
+	testutil.WaitUntil(l.t, starTimeout, "b restarts the session without BGPsec", func() bool {
 		var view api.ViewStatus
 		l.runJSON(&view, "view", "show", "b")
-		return slices.ContainsFunc(view.Fallbacks, func(fallback api.Fallback) bool { return fallback.Reason == reason && fallback.WholeSession })
+		return len(view.Fallbacks) > 0
 	})
 }
 
@@ -108,7 +107,7 @@ func TestFallbackKeepsTheRoutesOfAStandardPeerThatPreservesNoForwardingState(t *
 			heal := l.cutOffRouters("router:b")
 			l.rollOriginKey()
 			l.rollOriginKey("--allow-fallback")
-			l.waitForSessionFallback(api.FallbackKeyUnavailable)
+			l.waitForFallback()
 			l.waitForBest(starUnsigned, "b")
 			l.addedPrefixCount++
 			l.signRoutes()
@@ -140,19 +139,13 @@ func TestRolloverWaitsForACutOffRouterWhosePeerCannotBeAsked(t *testing.T) {
 	assert.Zero(t, l.observer.withdrawalCount.Load())
 }
 
-func TestStandardPeerWithARevokedKeyIsReachableUnsigned(t *testing.T) {
+func TestStandardPeerWithARevokedKeyLosesItsRoutesUntilItSignsWithTheNewOne(t *testing.T) {
 	l := startStandardPeerLab(t, frrGracefulRestart)
 	l.rollKey("c", "--emergency")
-	l.waitForBest(starUnsigned, "b")
-	var view api.ViewStatus
-	l.runJSON(&view, "view", "show", "b")
-	require.Len(t, view.Fallbacks, 1)
-	assert.Equal(t, api.FallbackPeerKeyRevoked, view.Fallbacks[0].Reason)
-	assert.EqualValues(t, 1, l.transit.sessionCount.Load())
-
-	// The peer learns of no revocation, so b must find the routes that have a revoked earlier hop.
-	l.rollKey("a", "--emergency")
 	l.waitForBest(api.BestCounts{}, "b")
 	time.Sleep(2 * starCycle)
 	assert.Zero(t, l.observer.countReceived())
+	l.signRoutes()
+	l.waitForBest(starValid, "b")
+	assert.EqualValues(t, 1, l.transit.sessionCount.Load())
 }

@@ -7,22 +7,18 @@ type Features uint32
 const (
 	// FeatureExportClass means that the router marks routes for customers only with OTC on iBGP.
 	FeatureExportClass Features = 1 << iota
-	// FeatureUnsignedFallback lets a router ask for the routes under one key without signatures.
-	FeatureUnsignedFallback
+	_                           // Release 0.3 has a meaning for this bit and for the other unnamed ones.
 	// FeatureCompactResign lets a router send only the changed signatures of a route.
 	FeatureCompactResign
 	// FeatureBGPsecConfigured means that the router offers BGPsec whenever it has a view.
 	FeatureBGPsecConfigured
 	// FeaturePacked means that the router verifies and extends packed signatures.
 	FeaturePacked
-	// FeatureSignedKeys lets a router name the keys whose routes stay signed during an unsigned fallback.
-	FeatureSignedKeys
-	// FeatureAllowedKeys lets a router restrict an unsigned fallback to the routes whose keys are all in a list.
-	FeatureAllowedKeys
-	// FeatureMissingKeys lets a router name the keys whose routes a peer with a stale view must not send unsigned.
+	_
+	_
+	// FeatureMissingKeys lets a router name revoked keys. A peer with a stale view neither signs with them nor sends their routes unsigned.
 	FeatureMissingKeys
-	// FeatureStaleKeys lets a router that does not sign list the keys of its stale view, so that the peer can name the missing ones.
-	FeatureStaleKeys
+	_
 	// FeatureRelay lets a router reach its caches through the peer.
 	FeatureRelay
 )
@@ -35,14 +31,10 @@ type ExtensionSubtype uint8
 
 // Each feature has 16 subtypes, which start at these values.
 const (
-	SubtypeUnsignedFallback ExtensionSubtype = 0x10
-	SubtypeSignedKeys       ExtensionSubtype = 0x11
-	SubtypeAllowedKeys      ExtensionSubtype = 0x12
-	SubtypeMissingKeys      ExtensionSubtype = 0x13
-	SubtypeStaleKeys        ExtensionSubtype = 0x14
-	SubtypeCompactResign    ExtensionSubtype = 0x20
-	SubtypePacked           ExtensionSubtype = 0x30
-	SubtypeRelay            ExtensionSubtype = 0x40
+	SubtypeMissingKeys   ExtensionSubtype = 0x13
+	SubtypeCompactResign ExtensionSubtype = 0x20
+	SubtypePacked        ExtensionSubtype = 0x30
+	SubtypeRelay         ExtensionSubtype = 0x40
 )
 
 // TypeExtension is the type that Session.ReadMessages gives an extension message. On the wire it

@@ -49,7 +49,7 @@ func waitForLastError(t *testing.T, peer *Peer, expected string) {
 
 func TestExtendedAndExtensionMessagesArriveInOrder(t *testing.T) {
 	sender, receiver := connectWithCapabilities(t, [2]Capabilities{
-		{ExtendedMessage: true, Features: FeatureCompactResign | FeatureUnsignedFallback},
+		{ExtendedMessage: true, Features: FeatureCompactResign | FeatureMissingKeys},
 		{ExtendedMessage: true, Features: FeatureCompactResign | 1<<31},
 	})
 	require.Equal(t, FeatureCompactResign, sender.Features)

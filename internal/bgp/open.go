@@ -67,6 +67,8 @@ type openMessage struct {
 	routerID     netip.Addr
 	fourByteASN  bool
 	capabilities Capabilities
+	// hasRouteRefresh is set by the parser. An encoded OPEN always has that capability.
+	hasRouteRefresh bool
 }
 
 func roundUpToSeconds(duration time.Duration) uint16 {
@@ -224,6 +226,8 @@ func (o *openMessage) parseCapability(code byte, value []byte) bool {
 		if family, ok := parseFamily(value, value[3]); ok {
 			capabilities.Families[family] = true
 		}
+	case capabilityRouteRefresh:
+		o.hasRouteRefresh = true
 	case capabilityFourByteASN:
 		if len(value) != 4 {
 			return false

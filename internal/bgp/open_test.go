@@ -12,12 +12,14 @@ import (
 
 var fullOpen = openMessage{
 	asn: 4200000000, holdTime: 90 * time.Second, routerID: makeRouterID(1), fourByteASN: true, capabilities: fullCapabilities,
+	hasRouteRefresh: true,
 }
 
 func TestOpenAgreesWithGoBGP(t *testing.T) {
 	reference, err := gobgp.ParseBGPMessage(fullOpen.appendMessage(nil))
 	require.NoError(t, err)
 	restarting := fullOpen
+	restarting.hasRouteRefresh = false
 	onlyIPv6 := [FamilyCount]bool{IPv6: true}
 	restarting.capabilities = Capabilities{
 		Families: onlyIPv6, GracefulRestart: true, Restarting: true, RestartTime: 300 * time.Second,
@@ -83,7 +85,7 @@ func FuzzSplitMessage(f *testing.F) {
 	extended.capabilities.Role, extended.capabilities.ExtendedMessage = RolePeer, true
 	f.Add(extended.appendMessage(nil))
 	f.Add(newAdministrativeCease(CeaseAdministrativeShutdown, "text").appendMessage(nil))
-	f.Add(AppendExtension(nil, SubtypeUnsignedFallback, []byte{1}))
+	f.Add(AppendExtension(nil, SubtypeMissingKeys, []byte{1}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		message, length, _ := SplitMessage(stream)
 		if _, err := ReadMessage(bytes.NewReader(stream)); (err == nil) != (length > 0) {

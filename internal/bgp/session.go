@@ -30,6 +30,8 @@ type Session struct {
 	InterfaceIndex uint32
 	// Features holds the features that both sides offered.
 	Features Features
+	// AcceptsRefresh means that the peer has offered route refresh (RFC 2918).
+	AcceptsRefresh bool
 	// HoldTime is the negotiated value. Zero disables keepalives.
 	HoldTime time.Duration
 
@@ -67,6 +69,7 @@ func startSession(h *handshake, sendHoldTime time.Duration) (*Session, error) {
 		RemoteAddress:  getHostAddress(h.connection.RemoteAddr()),
 		InterfaceIndex: h.interfaceIndex,
 		Features:       h.local.capabilities.Features & h.remote.capabilities.Features,
+		AcceptsRefresh: h.remote.hasRouteRefresh,
 		HoldTime:       min(h.local.holdTime, h.remote.holdTime),
 		connection:     h.connection,
 		socket:         socket,

@@ -20,7 +20,7 @@ var (
 	bothFamilies     = [FamilyCount]bool{true, true}
 	fullCapabilities = Capabilities{
 		Families: bothFamilies, BGPsecSend: bothFamilies, BGPsecReceive: bothFamilies, Markers: true,
-		Features:        FeatureExportClass | FeatureUnsignedFallback,
+		Features:        FeatureExportClass | FeatureMissingKeys,
 		GracefulRestart: true, RestartTime: 120 * time.Second, RestartFamilies: bothFamilies,
 	}
 	keepaliveMessage = AppendMessage(nil, TypeKeepalive, nil)

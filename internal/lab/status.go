@@ -77,6 +77,7 @@ func summarizeStatus(m *inventory.Inventory, nodes supervisor.Status) Status {
 			best := node.Router.Routes.Best
 			status.Best.Valid += best.Valid
 			status.Best.Stale += best.Stale
+			status.Best.Retired += best.Retired
 			status.Best.Unsigned += best.Unsigned
 			status.Best.Local += best.Local
 			if best.Sum() >= m.PrefixCount {

@@ -2,23 +2,13 @@ package model
 
 import "time"
 
-// RefreshTimeout is how long a router waits for a refresh to bring a key that it lacks. It then asks
-// its peers for routes under that key unsigned or, if the key is its own, stops signing.
+// RefreshTimeout is how long a router waits for a refresh to bring a key that it lacks. Under a stale view it then
+// starts the unsigned fallback. If the key is its own, it stops signing.
 func (c Cycle) RefreshTimeout() time.Duration { return min(time.Duration(c)/20, 3*time.Second) }
-
-// PredecessorTimeout is how long a route stays in use after a pending successor has changed more
-// than its signatures: RefreshTimeout, and as long again for the unsigned route to arrive. The second
-// part has a minimum, because a round trip does not shrink with the cycle.
-func (c Cycle) PredecessorTimeout() time.Duration {
-	return c.RefreshTimeout() + max(c.RefreshTimeout(), 750*time.Millisecond)
-}
 
 // ExternalRouteTime is the minimum time for which a best external route replaces a withdrawal over iBGP, and half of
 // the maximum. A cut-off iBGP peer asks for the selected route unsigned after RefreshTimeout, and then needs a round trip.
 func (c Cycle) ExternalRouteTime() time.Duration { return c.RefreshTimeout() + time.Second }
-
-// FallbackTransferTimeout extends PredecessorTimeout once the peer has been asked for unsigned routes.
-func (c Cycle) FallbackTransferTimeout() time.Duration { return time.Duration(c) / 12 }
 
 // DefaultHoldTime is the default hold time of a signing router. From a cycle of 3 s, it and
 // DefaultRestartTime meet the bound of MaxHoldTime.
@@ -59,6 +49,6 @@ func (c Cycle) DrainProgressInterval() time.Duration {
 	return min(c.EmergencyStallTimeout()/4, time.Second)
 }
 
-// RetiredKeyTimeout is how long after a scheduled revocation routes under the key may stay in use, as unsigned
-// ones. The rest of FreshnessLimit is for the withdrawals to propagate, and for clocks that differ.
+// RetiredKeyTimeout is how long after a scheduled revocation routes under the key may stay in use.
+// The rest of FreshnessLimit is for the withdrawals to propagate, and for clocks that differ.
 func (c Cycle) RetiredKeyTimeout() time.Duration { return c.FreshnessLimit() * 3 / 4 }

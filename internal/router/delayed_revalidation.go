@@ -30,9 +30,6 @@ func (d *delayedRevalidations) splitReceivers(receivers []*ingress.Receiver) (cu
 
 // addRevalidation reports whether it created the receiver's queue, which then needs runDelayedRevalidations.
 func (d *delayedRevalidations) addRevalidation(receiver *ingress.Receiver, work revalidation) (isCreated bool) {
-	if work.resumeExpiry != nil {
-		work.resumeExpiry = receiver.SuspendPredecessorExpiry()
-	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if isCreated = d.queues[receiver] == nil; isCreated {
@@ -82,7 +79,7 @@ func (a *viewApplier) runDelayedRevalidations(receiver *ingress.Receiver) {
 			work = a.delayed.takeRevalidation(receiver)
 			return work.listSteps([]*ingress.Receiver{receiver})
 		})
-		work.markFinished()
+		close(work.finished)
 	}
 	a.refreshForPendingRoutes(work.current.view)
 }

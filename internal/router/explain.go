@@ -75,7 +75,9 @@ func (r *router) copyRoutes(tx *rib.ReadTx, index rib.Index) (routes []storedRou
 	for route := range tx.Routes(index) {
 		stored := storedRoute{
 			state: route.State, signedHops: ingress.LoadSignedHops(tx, index, route, r.config.ASN),
-			result: api.Route{Peer: route.Source.Name(), Best: route.IsBest, Retained: route.IsRetained, State: r.formatRouteState(route.State)},
+			result: api.Route{
+				Peer: route.Source.Name(), Best: route.IsBest, Retained: route.IsRetained, State: r.formatRouteState(tx.GetLabel(route)),
+			},
 		}
 		sender := r.peers.findPeer(func(p *peer) bool { return p.receiver.Source() == route.Source })
 		stored.result.Reason = describeRejection(tx, route, sender)
@@ -151,14 +153,15 @@ func explainPacked(stored *storedRoute, result *api.Route) {
 
 // explainSignature verifies one hop again and names the result.
 func (s *validationSnapshot) explainSignature(id model.KeyID, digest [32]byte, signature *p256.Signature) string {
-	if s.view.GetWithdrawalCause(id) != view.NotWithdrawn || s.keys[id] == nil && s.view.IsRetired(id) {
+	switch key := s.keys[id]; {
+	case key == nil && (s.view.GetWithdrawalCause(id) != view.NotWithdrawn || s.view.IsRetired(id)):
 		return "withdrawn-key"
-	}
-	if s.keys[id] == nil {
+	case key == nil:
 		return "unknown-key"
+	case !key.Verify(digest, signature):
+		return "bad-signature"
+	case s.isRetired(id):
+		return "retired-key"
 	}
-	if s.keys[id].Verify(digest, signature) {
-		return "verified"
-	}
-	return "bad-signature"
+	return "verified"
 }

@@ -115,11 +115,10 @@ func TestExportChangeDuringROAChangeLeavesNoOutdatedRoute(t *testing.T) {
 	legacy.waitForRoutes(routeCount, nil)
 }
 
-func TestRouteUnderRetiredKeyIsUnsignedForExportRules(t *testing.T) {
+func TestRouteUnderRetiredKeyIsValidForExportRules(t *testing.T) {
 	h := newHarness(t, time.Hour)
 	h.config.Policies = []policy.Config{{Name: "out", Rules: []policy.RuleConfig{{PathState: "valid", AddCommunities: []string{"1:1"}}}}}
 	h.config.Peers[1].ExportPolicies = []string{"out"}
-	h.peerFeatures = bgp.FeatureUnsignedFallback
 	upstream, signed, _ := h.startFabric()
 	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(1, h.key)
@@ -127,7 +126,7 @@ func TestRouteUnderRetiredKeyIsUnsignedForExportRules(t *testing.T) {
 
 	h.retireOriginKey(time.Now())
 	signed.waitForRoutes(1, nil)
-	assert.Empty(t, signed.getRoute(0).communities)
+	assert.Equal(t, []string{"1:1"}, signed.getRoute(0).communities)
 }
 
 func TestLearnedDefaultRouteReplacesTheOriginatedOneWithoutAWithdrawal(t *testing.T) {

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,56 +9,58 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
-	"pathseal.example/pathseal/internal/base/sortedset"
-	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/router/fallback"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
+	"pathseal.example/pathseal/internal/router/view"
 )
 
-// fallbackPassesPerTimeout bounds how often the fallback is evaluated within one refresh timeout.
-const fallbackPassesPerTimeout = 16
+const (
+	// fallbackPassesPerTimeout bounds how often the fallback is evaluated within one refresh timeout.
+	fallbackPassesPerTimeout = 16
+	// maxPendingKeyCount bounds the keys of one peer's pending routes that a pass reads. A peer can name millions.
+	maxPendingKeyCount = 8192
+)
 
-// stallCheckDelayPerKey spaces the passes over a peer that can only stall a drain. Each visits every retiring key,
-// and a stall lasts at least a cycle.
-const stallCheckDelayPerKey = 20 * time.Millisecond
-
-// peerFallback is the unsigned fallback that the router needs from one peer.
+// peerFallback is the state of the unsigned fallback with one peer.
 type peerFallback struct {
 	// requiresBGPsec mirrors the peer's require_bgpsec, under which an unsigned route would be rejected.
 	requiresBGPsec atomic.Bool
-	// machine, and the properties of the latest session that follow it, belong to runFallback.
-	machine                               *fallback.Peer
-	method                                fallback.Method
-	hasGracefulRestart, acceptsSignedKeys bool
-	advancedAt                            time.Time
-	// decision is the immutable one in effect, or nil before the first.
-	decision atomic.Pointer[fallback.Decision]
+	// unknownKey is the key that has caused the fallback, or nil while there is none.
+	unknownKey atomic.Pointer[model.KeyID]
+	// machine and hasGracefulRestart, which describes the latest session, belong to runFallback.
+	machine            fallback.Peer
+	hasGracefulRestart bool
+	// stalls belongs to refreshStalledPeers.
+	stalls fallback.StallDetector
 }
 
-func (f *peerFallback) getDecision() fallback.Decision {
-	if decision := f.decision.Load(); decision != nil {
-		return *decision
-	}
-	return fallback.Decision{}
+func (r *router) initializeFallback(state *peerFallback) {
+	state.machine = fallback.NewPeer(r.cycle)
+	// BGP removes the routes of a failed router by itself within the sum of the two timers.
+	state.stalls = fallback.NewStallDetector(max(r.cycle.DrainStallTimeout(), r.config.HoldTime.Duration()+r.config.RestartTime.Duration()))
 }
+
+// isActive means that the peer's sessions must run without the BGPsec receive capability.
+func (f *peerFallback) isActive() bool { return f.unknownKey.Load() != nil }
 
 // runFallback feeds each peer's state machine and carries out its decisions.
 func (r *router) runFallback(ctx context.Context) error {
-	var observed fallback.Observation
-	var retired []model.KeyID
+	firstViewDeadline := clock.Now() + r.computeViewWait()
 	for {
-		current := r.views.getAppliedSnapshot().view
-		if current != nil && (observed.View == nil || observed.View.KeysVersion != current.KeysVersion) {
-			observed.RevokedKeys = current.ListRevokedKeys(fallback.MaxRevokedKeyCount)
-			retired = current.ListRetiredKeys()
+		current := r.views.getAppliedSnapshot()
+		r.announceMissingKeys(current)
+		freshTime := current.getFreshTime()
+		if current.view == nil {
+			freshTime = firstViewDeadline - clock.Now()
 		}
-		r.announceRemovedKeys(removedKeys{observed.RevokedKeys, slices.DeleteFunc(slices.Clone(retired), r.views.retainedKeys.hasKey)})
-		observed.View = current
-		delay := r.advanceFallbacks(observed)
+		delay := r.advanceFallbacks(freshTime <= 0)
+		if freshTime > 0 {
+			delay = min(delay, freshTime)
+		}
 		nextPassAt := time.Now().Add(r.cycle.RefreshTimeout() / fallbackPassesPerTimeout)
 		select {
 		case <-ctx.Done():
@@ -71,202 +72,77 @@ func (r *router) runFallback(ctx context.Context) error {
 	}
 }
 
-// removedKeys lists, the latest first, the keys under which the router uses no route. retired omits the retained keys.
-type removedKeys struct{ revoked, retired []model.KeyID }
-
-// announceRemovedKeys makes every session name keys to its peer.
-func (r *router) announceRemovedKeys(keys removedKeys) {
-	if previous := r.getRemovedKeys(); slices.Equal(keys.revoked, previous.revoked) && slices.Equal(keys.retired, previous.retired) {
-		return
-	}
-	r.removedKeys.Store(&keys)
-	for _, p := range r.peers.listPeers() {
-		if current := p.getLink(); current != nil {
-			notify.Send(current.fallback.changed)
-		}
-	}
-}
-
-func (r *router) getRemovedKeys() removedKeys {
-	return *cmp.Or(r.removedKeys.Load(), new(removedKeys))
-}
-
 // advanceFallbacks returns the delay until it is due again.
-func (r *router) advanceFallbacks(observed fallback.Observation) time.Duration {
-	retained := r.views.retainedKeys.listKeys()
-	observed.RetainedKeys = rib.NewKeySet(retained)
-	for _, probe := range r.viewClient.Probes() {
-		if !probe.Emergency && !probe.KeepsSignatures {
-			observed.RetiringKeys = append(observed.RetiringKeys, probe.Key)
-		}
-	}
-	delay := r.cycle.PollInterval()
+func (r *router) advanceFallbacks(isStale bool) time.Duration {
 	var peers []*peer
+	var unknownKeys [][]model.KeyID
+	var current *validationSnapshot
 	r.table.Read(func(tx *rib.ReadTx) {
-		for _, p := range r.peers.listPeers() {
-			counts := tx.GetCounts(p.receiver.Source()).States
-			checkDelay := p.computeStallCheckDelay(len(observed.RetiringKeys))
-			switch {
-			case counts[model.RoutePending]+counts[model.RouteInvalid] > 0, counts[model.RouteUnsigned] > 0 && len(retained) > 0:
-				peers = append(peers, p)
-			case p.fallback.machine == nil && (counts[model.RouteValid] == 0 || len(observed.RetiringKeys) == 0):
-			case checkDelay > 0:
-				delay = min(delay, checkDelay)
-			default:
-				peers = append(peers, p)
-			}
+		peers, current = r.peers.listPeers(), r.views.getSnapshot()
+		for _, p := range peers {
+			unknownKeys = append(unknownKeys, slices.DeleteFunc(tx.ListPendingKeys(p.receiver.Source(), maxPendingKeyCount),
+				func(id model.KeyID) bool { return current.keys[id] != nil }))
 		}
 	})
-	askedPeerCount := 0
-	for _, p := range peers {
-		decision := p.advanceFallback(observed, retained)
-		delay = min(delay, cmp.Or(decision.Delay, delay))
-		askedPeerCount = askedPeerCount + min(len(decision.Requests)+len(decision.Downgrades), 1)
-		if decision.NeedsRefresh {
-			r.viewClient.RequestRefresh()
-		}
-		if decision.NeedsQuery {
-			r.viewClient.RequestQuery()
+	delay := r.cycle.PollInterval()
+	activeCount := 0
+	for index, p := range peers {
+		delay = min(delay, p.advanceFallback(isStale, current.view, unknownKeys[index]))
+		if p.fallback.isActive() {
+			activeCount++
 		}
 	}
-	r.daemon.Alarms.Set(askedPeerCount > 0, "unsigned_fallback", daemon.SeverityWarning,
-		fmt.Sprintf(`routes of %d peers are carried without signatures; "view show" lists the keys and the reasons`, askedPeerCount))
+	r.daemon.Alarms.Set(activeCount > 0, "unsigned_fallback", daemon.SeverityWarning,
+		fmt.Sprintf(`the routes of %d peers are carried without signatures until the view is fresh; "view show" lists the peers`, activeCount))
 	return delay
 }
 
-// computeStallCheckDelay returns how long the next pass may wait if the peer has no rejected or retained route.
-func (p *peer) computeStallCheckDelay(retiringKeyCount int) time.Duration {
-	if machine := p.fallback.machine; machine != nil && !machine.IsOnlyWatchingDrains() {
-		return 0
-	}
-	interval := min(time.Duration(retiringKeyCount)*stallCheckDelayPerKey, p.router.cycle.PollInterval()/4)
-	return time.Until(p.fallback.advancedAt.Add(interval))
-}
-
-func (p *peer) advanceFallback(observed fallback.Observation, retained []model.KeyID) fallback.Decision {
-	r := p.router
+// advanceFallback takes the keys of the peer's pending routes that current lacks. It returns the delay until it is due again.
+func (p *peer) advanceFallback(isStale bool, current *view.View, unknownKeys []model.KeyID) time.Duration {
 	state := &p.fallback
-	state.advancedAt = time.Now()
-	if state.machine == nil {
-		state.machine = fallback.NewPeer(r.cycle, r.config.HoldTime.Duration()+r.config.RestartTime.Duration())
+	if established := p.getLink(); established != nil {
+		state.hasGracefulRestart = established.session.Remote.GracefulRestart
 	}
-	if current := p.getLink(); current != nil {
-		observed.MayDowngrade = !state.requiresBGPsec.Load()
-		state.method = selectFallbackMethod(current.session)
-		state.hasGracefulRestart = current.session.Remote.GracefulRestart
-		state.acceptsSignedKeys = current.session.Features.Has(bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys)
-	}
-	observed.AwaitsEndOfRIB = p.receiver.AwaitsEndOfRIB() // It is read first, so that the usages cover a finished table.
-	r.table.Read(func(tx *rib.ReadTx) {
-		observed.Usages = p.readKeyUsages(tx, slices.Concat(state.machine.ListKeys(), observed.RetiringKeys, retained))
-		counts := tx.GetCounts(p.receiver.Source()).States
-		observed.ValidCount, observed.UnsignedCount = counts[model.RouteValid], counts[model.RouteUnsigned]
+	// The fallback must not readmit the routes under a key that may have been revoked.
+	causeIndex := slices.IndexFunc(unknownKeys, func(id model.KeyID) bool { return current.GetWithdrawalCause(id) != view.PossiblyRevoked })
+	importPolicy := p.receiver.GetImport()
+	decision := state.machine.Advance(fallback.Observation{
+		Now: clock.Now(), IsStale: isStale, HasUnknownKey: len(unknownKeys) > 0,
+		CanRestart: (causeIndex >= 0 || state.isActive()) && state.hasGracefulRestart && !state.requiresBGPsec.Load() &&
+			importPolicy != nil && !importPolicy.MayRejectUnsigned(),
 	})
-	observed.Now = clock.Now()
-	observed.AcceptsSignedKeys = state.acceptsSignedKeys
-	if importPolicy := p.receiver.GetImport(); importPolicy != nil {
-		observed.MayRejectUnsigned = importPolicy.MayRejectUnsigned()
-	}
-	observed.SignerASN = p.getSignerASN()
-	if !state.requiresBGPsec.Load() {
-		observed.Method, observed.HasGracefulRestart = state.method, state.hasGracefulRestart
-	}
-	decision := state.machine.Advance(observed)
-	// The unsigned replacement of a changed route can be queued behind the peer's whole table.
-	var transferTime time.Duration
-	if len(decision.Requests) > 0 || decision.IsRechecking {
-		transferTime = r.cycle.FallbackTransferTimeout()
-	}
-	p.receiver.SetExtraPredecessorTime(transferTime)
-	previous := state.getDecision()
-	if !slices.Equal(decision.Requests, previous.Requests) || !slices.Equal(decision.SignedKeys, previous.SignedKeys) ||
-		!slices.Equal(decision.Downgrades, previous.Downgrades) || !slices.Equal(decision.MissingKeys, previous.MissingKeys) ||
-		!slices.Equal(decision.ExpiredKeys, previous.ExpiredKeys) ||
-		!slices.Equal(decision.AllowedKeys, previous.AllowedKeys) || decision.DeclinesBGPsec != previous.DeclinesBGPsec {
-		p.applyFallback(previous, decision)
-	}
-	if decision.Delay == 0 {
-		state.machine = nil
-	}
-	return decision
-}
-
-// getSignerASN returns the value of fallback.Observation.SignerASN.
-func (p *peer) getSignerASN() uint32 {
-	if p.config.Role == RoleInternal {
-		return 0
-	}
-	return p.config.ASN
-}
-
-func selectFallbackMethod(session *bgp.Session) fallback.Method {
 	switch {
-	case session.Features.Has(bgp.FeatureUnsignedFallback):
-		return fallback.MethodMessage
-	case session.Remote.GracefulRestart:
-		return fallback.MethodRestart
+	case decision.DeclinesBGPsec == state.isActive():
+	case decision.DeclinesBGPsec:
+		p.setFallbackKey(&unknownKeys[causeIndex])
 	default:
-		return fallback.MethodNone
+		p.setFallbackKey(nil)
 	}
+	if decision.ExpiresPredecessors {
+		p.receiver.ExpirePredecessors(rib.NewKeySet(unknownKeys), clock.Now()-p.router.cycle.FreshnessLimit())
+	}
+	return decision.Delay
 }
 
-// readKeyUsages returns the usage of ids and of the keys of the peer's pending and invalid routes. A peer can name
-// millions of those, so it reads only as many as a fallback can track, and as many again for known keys.
-func (p *peer) readKeyUsages(tx *rib.ReadTx, ids []model.KeyID) map[model.KeyID]fallback.KeyUsage {
-	source := p.receiver.Source()
-	usages := map[model.KeyID]fallback.KeyUsage{}
-	for _, id := range append(tx.ListRejectedKeys(source, 2*fallback.MaxKeyCount), ids...) {
-		if usage := tx.GetSourceKeyUsage(source, id); usage.RouteCount > 0 {
-			usages[id] = fallback.KeyUsage{
-				RouteCount: int(usage.RouteCount), UsableCount: int(usage.UsableCount),
-				PendingCount: int(usage.PendingCount), InvalidCount: int(usage.InvalidCount),
-			}
-		}
-	}
-	return usages
-}
-
-func (p *peer) applyFallback(previous, decision fallback.Decision) {
-	before, after := listRequestedKeys(previous.Downgrades), listRequestedKeys(decision.Downgrades)
-	p.recordFallback(fallback.MergeKeys(before, listRequestedKeys(previous.Requests)),
-		fallback.MergeKeys(after, listRequestedKeys(decision.Requests)), true)
-	if !slices.Equal(previous.ExpiredKeys, decision.ExpiredKeys) {
-		p.receiver.SetExpiredKeys(decision.ExpiredKeys)
-	}
-	if !slices.Equal(before, after) {
-		p.receiver.SetDowngradedKeys(after, p.router.views.getAppliedSnapshot().view.ListWithdrawnPoints)
-	}
-	p.fallback.decision.Store(&decision)
-	notify.Send(p.router.signals.session)
-	if current := p.getLink(); current != nil {
-		notify.Send(current.fallback.changed)
-	}
-	p.logger.Info("unsigned fallback changed", "key_count", len(decision.Requests), "downgraded_key_count", len(after),
-		"whole_session", decision.DeclinesBGPsec)
-}
-
-func listRequestedKeys(requests []fallback.Request) (ids []model.KeyID) {
-	for _, request := range requests {
-		ids = append(ids, request.Key)
-	}
-	return ids
-}
-
-func (p *peer) recordFallback(before, after []model.KeyID, isRequester bool) {
+// setFallbackKey starts the fallback, or with nil ends it.
+func (p *peer) setFallbackKey(unknownKey *model.KeyID) {
 	p.router.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
-		for change := range sortedset.Diff(before, after, model.KeyID.Compare) {
-			p.router.recorder.RecordEvent(tx, transition.KindFallback,
-				transition.Event{Peer: p.config.Name, Key: change.Item, InUse: !change.Withdraw, Requested: isRequester})
+		event := transition.Event{Peer: p.config.Name, InUse: unknownKey != nil}
+		if previous := p.fallback.unknownKey.Swap(unknownKey); previous != nil {
+			event.Key = *previous
+		} else {
+			event.Key = *unknownKey
 		}
+		p.router.recorder.RecordEvent(tx, transition.KindFallback, event)
 	})
+	notify.Send(p.router.signals.session)
+	p.logger.Info("unsigned fallback changed", "active", unknownKey != nil)
 }
 
 func (r *router) listFallbacks() (fallbacks []api.Fallback) {
 	for _, p := range r.peers.listPeers() {
-		decision := p.fallback.getDecision()
-		for _, request := range slices.Concat(decision.Requests, decision.Downgrades) {
-			fallbacks = append(fallbacks,
-				api.Fallback{Peer: p.config.Name, Key: request.Key, Reason: request.Reason, WholeSession: decision.DeclinesBGPsec})
+		if id := p.fallback.unknownKey.Load(); id != nil {
+			fallbacks = append(fallbacks, api.Fallback{Peer: p.config.Name, Key: *id, Reason: api.FallbackKeyUnavailable, WholeSession: true})
 		}
 	}
 	return fallbacks

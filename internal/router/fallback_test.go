@@ -1,7 +1,6 @@
 package router
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -14,36 +13,39 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/httpapi"
-	"pathseal.example/pathseal/internal/router/fallback"
+	"pathseal.example/pathseal/internal/router/policy"
 )
 
-func (p *testPeer) waitForUnsignedKeys(expected ...model.KeyID) {
-	p.t.Helper()
-	waitForValue(p.t, "keys requested unsigned", fmt.Sprint(expected), func() string {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		return fmt.Sprint(p.unsignedKeys.ListKeys())
-	})
+// waitWhileFresh publishes the usual keys until duration has passed.
+func (h *harness) waitWhileFresh(duration time.Duration) {
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(20 * time.Millisecond) {
+		h.publishKeys(h.originKey, h.upstreamKey, h.key)
+	}
 }
 
-func TestFallbackForForgedKeyEndsWithInvalidRoutes(t *testing.T) {
-	h := newHarness(t, 10*time.Second)
-	h.peerFeatures = bgp.FeatureUnsignedFallback
+func TestFallbackForForgedKeyStartsUnderAStaleViewAndEndsWithInvalidRoutes(t *testing.T) {
+	h := newHarness(t, 2*time.Second)
 	upstream, signed, _ := h.startFabric()
 	forged := newTestKey(t, originASN)
+	readAt := time.Now()
+	h.publishKeys(h.originKey, h.upstreamKey, h.key)
 	upstream.announceRoutes(0, 5, forged, h.upstreamKey)
-	upstream.waitForUnsignedKeys(forged.getID())
+	upstream.waitForSession(2)
+	assert.Greater(t, time.Since(readAt), 3900*time.Millisecond)
+	offer := readField(upstream, &upstream.session).Remote
+	assert.Zero(t, offer.BGPsecReceive)
+	assert.NotZero(t, offer.BGPsecSend)
+	assert.Equal(t, []api.Fallback{{Peer: "upstream", Key: forged.getID(), Reason: api.FallbackKeyUnavailable, WholeSession: true}},
+		getJSON[api.ViewStatus](h, api.PathView).Fallbacks)
 	assert.Zero(t, h.getStatus().Routes.Best)
 	upstream.announceUnsigned(0, 5)
+	upstream.sendEndOfRIB()
 	signed.waitForRoutes(5, nil)
 
-	// A new session starts without requests, so the router repeats them.
-	upstream.speaker.Close()
-	upstream = h.connectPeer(upstreamASN, true)
-	upstream.waitForUnsignedKeys(forged.getID())
-
-	h.publishKeys(h.originKey, h.upstreamKey, h.key)
-	upstream.waitForUnsignedKeys()
+	waitForValue(t, "session count", 3, func() int {
+		h.publishKeys(h.originKey, h.upstreamKey, h.key)
+		return readField(upstream, &upstream.sessionCount)
+	})
 	upstream.announceRoutes(0, 5, forged, h.upstreamKey)
 	waitForValue(t, "received routes", api.ReceivedCounts{Invalid: 5}, func() api.ReceivedCounts {
 		h.publishKeys(h.originKey, h.upstreamKey, h.key)
@@ -52,60 +54,74 @@ func TestFallbackForForgedKeyEndsWithInvalidRoutes(t *testing.T) {
 	signed.waitForRoutes(0, nil)
 }
 
-func TestOutdatedRouteOutlastsTheUnsignedTransferButNotAnIgnoredRequest(t *testing.T) {
-	const cycle = model.Cycle(20 * time.Second)
-	h := newHarness(t, time.Duration(cycle))
-	h.peerFeatures = bgp.FeatureUnsignedFallback
+func TestOutdatedPredecessorStaysUntilASlowCacheBringsTheKey(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.Policies = []policy.Config{{Name: "in", Rules: []policy.RuleConfig{{AddCommunities: []string{"1:1"}}}}}
 	upstream, signed, _ := h.startFabric()
+	newKey := newTestKey(t, originASN)
 	upstream.announceRoutes(0, 1, h.upstreamKey)
 	signed.waitForRoutes(1, h.key)
-	changedAt := time.Now()
-	upstream.announceRoutes(0, 1, newTestKey(t, originASN), h.upstreamKey)
-	signed.waitForRoutes(0, nil)
-	assert.GreaterOrEqual(t, time.Since(changedAt), cycle.PredecessorTimeout()+cycle.FallbackTransferTimeout())
+	upstream.announceRoutes(0, 1, newKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Valid: 1, Pending: 1})
+	h.config.Peers[0].ImportPolicies = []string{"in"}
+	require.NoError(t, h.reloadConfig())
+	time.Sleep(3 * model.Cycle(time.Minute).RefreshTimeout())
+	h.publishKeys(newKey, h.upstreamKey, h.key)
+	waitForValue(t, "path length", 3, func() int { return len(signed.getRoute(0).asPath) })
+	assert.Zero(t, readField(signed, &signed.withdrawalCount))
+	assert.Equal(t, 1, readField(upstream, &upstream.sessionCount))
 }
 
-func TestPeerGetsExactlyTheRequestedRoutesUnsignedUntilTheirRevocation(t *testing.T) {
-	h := newHarness(t, 10*time.Second)
-	h.peerFeatures = bgp.FeatureUnsignedFallback
-	upstream, signed, _ := h.startFabric()
-	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
-	upstream.announceRoutes(1, 2, h.upstreamKey)
-	signed.waitForRoutes(2, h.key)
-	origin, own := []model.KeyID{h.originKey.getID()}, []model.KeyID{h.key.getID()}
-	signed.send(fallback.AppendRequests(nil, nil, own))
-	signed.waitForRoutes(2, nil)
-	signed.send(fallback.AppendRequests(nil, own, origin))
-	signed.waitForSKIs([2]model.SKI{1: h.key.ski})
-	h.publishKeys(h.upstreamKey, h.key)
-	signed.waitForRoutes(1, h.key)
-
-	session := readField(signed, &signed.session)
-	signed.send(bgp.AppendExtension(nil, bgp.SubtypeUnsignedFallback, []byte{1}))
-	<-session.Done()
-	require.ErrorAs(t, session.Err(), new(*bgp.Notification))
+func TestOutdatedPredecessorExpiresAfterTwoCyclesWhereNoFallbackApplies(t *testing.T) {
+	t.Parallel()
+	const cycle = model.Cycle(time.Second)
+	for name, preventFallback := range map[string]func(*harness){
+		"no graceful restart": func(h *harness) {
+			h.editCapabilities = func(capabilities *bgp.Capabilities) { capabilities.GracefulRestart = false }
+		},
+		"require_bgpsec": func(h *harness) { h.config.Peers[0].RequireBGPsec = true },
+		"import policy": func(h *harness) {
+			h.config.Policies = []policy.Config{{Name: "in", Rules: []policy.RuleConfig{{PathState: "unsigned", Action: "reject"}}}}
+			h.config.Peers[0].ImportPolicies = []string{"in"}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, time.Duration(cycle))
+			preventFallback(h)
+			upstream, signed, _ := h.startFabric()
+			upstream.announceRoutes(0, 1, h.upstreamKey)
+			upstream.announceRoutes(1, 2, h.originKey, h.upstreamKey)
+			signed.waitForRoutes(2, h.key)
+			changedAt := time.Now()
+			upstream.announceRoutes(0, 2, newTestKey(t, originASN), h.upstreamKey)
+			signed.waitForRoutes(1, h.key)
+			assert.GreaterOrEqual(t, time.Since(changedAt), cycle.FreshnessLimit())
+			assert.NotEmpty(t, signed.getRoute(1).message, "a re-signed route keeps its predecessor")
+			assert.Equal(t, 1, readField(upstream, &upstream.sessionCount))
+		})
+	}
 }
 
-func TestStalledDrainIsFreedByRestartingTheStandardPeer(t *testing.T) {
-	h := newHarness(t, 5*time.Second)
-	h.config.HoldTime = new(config.Duration(6 * time.Second))
-	h.config.RestartTime = config.Duration(5 * time.Second)
+func TestStalledPeerGetsARouteRefreshAndHoldsOnlyADrainThatKeepsSignatures(t *testing.T) {
+	h := newHarness(t, 2*time.Second)
+	h.config.HoldTime = new(config.Duration(3 * time.Second))
+	h.config.RestartTime = config.Duration(time.Second)
 	upstream, signed, _ := h.startFabric()
 	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(5, h.key)
-	h.cache.SetProbes([]api.Probe{{Key: h.originKey.getID(), Wave: 1}})
-	upstream.waitForSession(2)
-	offer := readField(upstream, &upstream.session).Remote
-	assert.Zero(t, offer.BGPsecReceive)
-	assert.NotZero(t, offer.BGPsecSend)
-	upstream.announceUnsigned(0, 5)
-	upstream.send(bgp.AppendEndOfRIB(bgp.AppendEndOfRIB(nil, bgp.IPv4), bgp.IPv6))
-	waitForValue(t, "answer", api.ProbeAnswer{Key: h.originKey.getID(), Wave: 1}, h.getAnswer)
-	signed.waitForRoutes(5, nil)
+	id := h.originKey.getID()
+	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1, KeepsSignatures: true}})
+	waitForValue(t, "has a ROUTE-REFRESH", true, func() bool { return readField(upstream, &upstream.refreshCount) > 0 })
+	h.waitWhileFresh(time.Second)
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1, RouteCount: 5}, h.getAnswer)
+	assert.Empty(t, h.getReport().Details.StalledPeers)
 
-	h.publishKeys(h.upstreamKey, h.key)
-	upstream.waitForSession(3)
-	assert.NotZero(t, readField(upstream, &upstream.session).Remote.BGPsecReceive)
+	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 2}})
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 2}, h.getAnswer)
+	assert.Equal(t, []api.StalledPeer{{Key: id, Peer: "upstream"}}, h.getReport().Details.StalledPeers)
+	signed.waitForRoutes(5, h.key)
+	assert.Equal(t, 1, readField(upstream, &upstream.sessionCount))
+	assert.Zero(t, readField(signed, &signed.refreshCount))
 }
 
 func TestStopRequestNeedsTheNewestSignedLease(t *testing.T) {

@@ -40,11 +40,13 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sink := metricSink(metrics)
 	status := c.getStatus()
 	best, received := status.Routes.Best, status.Routes.Received
-	for state, count := range map[string]int{"valid": best.Valid, "stale": best.Stale, "unsigned": best.Unsigned, "local": best.Local} {
+	for state, count := range map[string]int{
+		"valid": best.Valid, "stale": best.Stale, "retired": best.Retired, "unsigned": best.Unsigned, "local": best.Local,
+	} {
 		sink.emitGauge("best_routes", "Selected routes by state.", count, "state", state)
 	}
 	for state, count := range map[string]int{
-		"valid": received.Valid, "stale": received.Stale, "unsigned": received.Unsigned,
+		"valid": received.Valid, "stale": received.Stale, "retired": received.Retired, "unsigned": received.Unsigned,
 		"pending": received.Pending, "invalid": received.Invalid, "filtered": received.Filtered,
 	} {
 		sink.emitGauge("received_routes", "Routes in Adj-RIB-In by state.", count, "state", state)

@@ -39,7 +39,7 @@ func (r *router) handleMRTImport(writer http.ResponseWriter, request *http.Reque
 
 func (r *router) replaceImportedRoutes(updates iter.Seq[[]byte]) (counts api.ReceivedCounts, err error) {
 	err = r.importer.ReplaceRoutes(mrt.UpdateEncoding, updates)
-	r.table.Read(func(tx *rib.ReadTx) { counts = summarizeReceived(tx.GetCounts(r.importer.Source()).States, false) })
+	r.table.Read(func(tx *rib.ReadTx) { counts = summarizeReceived(tx.GetCounts(r.importer.Source()).States, 0, false) })
 	return counts, err
 }
 

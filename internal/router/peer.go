@@ -3,7 +3,6 @@ package router
 import (
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,12 +69,13 @@ type link struct {
 	session *bgp.Session
 	sender  *egress.Sender
 	// ended is closed when the session has closed and all of its input is committed.
-	ended    chan struct{}
-	fallback *linkFallback
+	ended       chan struct{}
+	missingKeys *missingKeyExchange
 }
 
 func (r *router) newPeer(tx *rib.Tx, settings *PeerConfig) *peer {
 	p := &peer{router: r, logger: r.logger.With("peer", settings.Name), config: settings.SessionConfig, settings: settings}
+	r.initializeFallback(&p.fallback)
 	p.fallback.requiresBGPsec.Store(settings.RequireBGPsec)
 	p.configuredPolicy.Store(settings.compiledPolicy)
 	p.sessions.Store(&sessionHistory{})
@@ -94,7 +94,7 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 	capabilities := bgp.Capabilities{
 		Families: families, BGPsecSend: send, BGPsecReceive: receive,
 		Markers: true, ExtendedMessage: true,
-		Features:        bgp.FeatureExportClass | fallbackFeatures | bgp.FeatureCompactResign,
+		Features:        bgp.FeatureExportClass | bgp.FeatureMissingKeys | bgp.FeatureCompactResign,
 		GracefulRestart: true, Restarting: r.restarted && !isClosed(r.advertising), RestartTime: r.config.RestartTime.Duration(),
 		RestartFamilies:     families,
 		ForwardingPreserved: selectFamilies(r.kernel.isForwardingPreserved || p.sessions.Load().establishedCount > 0),
@@ -115,7 +115,7 @@ func (p *peer) getBGPsecOffer() (send, receive familySet) {
 	if p.router.signing.getState().offersBGPsec {
 		send = p.config.getFamilies()
 	}
-	if !p.fallback.getDecision().DeclinesBGPsec {
+	if !p.fallback.isActive() {
 		receive = send
 	}
 	return send, receive
@@ -129,14 +129,13 @@ func (p *peer) Serve(session *bgp.Session) error {
 	}
 	var writer sync.WaitGroup
 	writer.Go(func() {
-		current.waitForMissingKeys()
 		select {
 		case <-p.router.advertising:
 			current.sender.Run(current.getEndOfRIBGate())
 		case <-session.Done():
 		}
 	})
-	writer.Go(current.exchangeFallbackRequests)
+	writer.Go(current.exchangeMissingKeys)
 	session.Close(current.readMessages())
 	writer.Wait()
 	p.receiver.WaitForBatches()
@@ -149,8 +148,8 @@ func (p *peer) DropRetainedRoutes() { p.receiver.DropRetainedRoutes() }
 
 // handleMessage handles a message that carries no routes. An error ends the session.
 func (l *link) handleMessage(message bgp.Message) error {
-	if message.Type == bgp.TypeExtension && slices.Contains(fallbackSubtypes, message.Subtype) {
-		return l.receiveFallbackRequest(message)
+	if message.Type == bgp.TypeExtension && message.Subtype == bgp.SubtypeMissingKeys {
+		return l.receiveMissingKeys(message.Body)
 	}
 	if message.Type == bgp.TypeRouteRefresh {
 		if _, isKnown := bgp.ParseRouteRefresh(message.Body); isKnown {
@@ -213,7 +212,7 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 	importPolicy, exportPolicy := p.bindPolicy()
 	r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) {
 		sender := r.egress.AddSender(tx, session, p.receiver.Source(), exportPolicy)
-		started = &link{p, session, sender, make(chan struct{}), newLinkFallback()}
+		started = &link{p, session, sender, make(chan struct{}), newMissingKeyExchange()}
 		p.receiver.ExpectTable(session)
 		history := *p.sessions.Load()
 		history.link = started
@@ -265,7 +264,7 @@ func (p *peer) getSessionEvent() transition.Event {
 	current := p.getLink()
 	return transition.Event{
 		Peer: p.config.Name, ASN: p.config.ASN, Established: current != nil, Retained: p.receiver.IsRetaining(),
-		BGPsec: current.receivesBGPsec(),
+		BGPsec: current.receivesBGPsec(), Relay: current != nil && current.session.Features.Has(bgp.FeatureRelay),
 	}
 }
 

@@ -52,8 +52,7 @@ type testPeer struct {
 	updateNumbers map[bgp.Prefix]int
 	// endOfRIBRouteCounts holds the length of routes at each End-of-RIB.
 	endOfRIBRouteCounts []int
-	// unsignedKeys holds the keys under which the router has asked for unsigned routes.
-	unsignedKeys fallback.KeySet
+	missingKeys         fallback.MissingKeys
 }
 
 func (h *harness) connectPeer(asn uint32, bgpsec bool) *testPeer {
@@ -78,7 +77,7 @@ func (h *harness) startPeer(p *testPeer, asn uint32, routerID netip.Addr) {
 	p.t = h.t
 	p.asn = asn
 	p.speaker = speaker
-	p.unsignedKeys = fallback.KeySet{}
+	p.missingKeys = fallback.MissingKeys{}
 	p.routes = map[bgp.Prefix]receivedRoute{}
 	p.updateNumbers = map[bgp.Prefix]int{}
 	_, err = speaker.AddPeer(bgp.PeerConfig{Address: h.config.Listen, ASN: h.config.ASN, HoldTime: 90 * time.Second,
@@ -129,8 +128,11 @@ func (p *testPeer) applyStandardMessage(message bgp.Message, encoding bgp.Encodi
 		p.refreshCount++
 		return nil
 	}
+	if message.Type == bgp.TypeExtension && message.Subtype == bgp.SubtypeMissingKeys {
+		return p.missingKeys.ApplyMessage(message.Body)
+	}
 	if message.Type == bgp.TypeExtension {
-		return p.unsignedKeys.ApplyRequest(message.Body)
+		return nil
 	}
 	var update bgp.Update
 	if err := bgp.ParseUpdate(message.Body, encoding, &update); err != nil {

@@ -93,7 +93,7 @@ func (q *peerRouteQuery) addRoute(tx *rib.ReadTx, index rib.Index) {
 	received := &q.attributes
 	tx.LoadReceived(route.Path, received)
 	q.row = peerRouteRow{
-		prefix: tx.GetPrefix(index).Netip(), state: q.peer.router.formatRouteState(route.State), isBest: route.IsBest,
+		prefix: tx.GetPrefix(index).Netip(), state: q.peer.router.formatRouteState(tx.GetLabel(route)), isBest: route.IsBest,
 		reason: describeRejection(tx, route, q.peer), nextHop: received.NextHop.GetAddress(), asns: received.AppendASNs(q.row.asns[:0]),
 		Attributes: bgp.Attributes{
 			HasMED: received.Flags&policy.FlagMED != 0, MED: received.MED,
@@ -119,7 +119,7 @@ func (q *peerRouteQuery) addAdvertised(tx *rib.ReadTx, index rib.Index) {
 	// Otherwise the route's withdrawal is queued.
 	if decision := export.Decide(export.Match(&q.attributes), prefix, originState); decision.Reason == policy.ReasonAccepted {
 		export.Apply(decision, &q.attributes, prefix.Family, &q.outgoing)
-		q.addOutgoing(prefix, r.formatRouteState(route.State), route.IsBest)
+		q.addOutgoing(prefix, r.formatRouteState(tx.GetLabel(route)), route.IsBest)
 	}
 }
 

@@ -72,8 +72,8 @@ func (r *router) dumpState(_ *rib.ReadTx, addEvent func(transition.Kind, transit
 	addEvent(transition.KindSigningKey, newSigningKeyEvent(r.config.ASN, r.signing.getState().getSKI()))
 	for _, p := range r.peers.listPeers() {
 		addEvent(transition.KindSession, p.getSessionEvent())
-		for _, id := range listRequestedKeys(p.fallback.getDecision().Downgrades) {
-			addEvent(transition.KindFallback, transition.Event{Peer: p.config.Name, Key: id, InUse: true, Requested: true})
+		if id := p.fallback.unknownKey.Load(); id != nil {
+			addEvent(transition.KindFallback, transition.Event{Peer: p.config.Name, Key: *id, InUse: true})
 		}
 	}
 }

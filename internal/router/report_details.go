@@ -6,7 +6,6 @@ import (
 
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/drain"
-	"pathseal.example/pathseal/internal/router/fallback"
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
@@ -65,23 +64,8 @@ func (p *peer) explainNoFallback() string {
 	switch {
 	case p.fallback.requiresBGPsec.Load(), p.configuredPolicy.Load().MayRejectUnsigned():
 		return api.CauseRejectsUnsigned
-	case current.receivesBGPsec() && selectFallbackMethod(current.session) == fallback.MethodNone:
+	case current.receivesBGPsec() && !current.session.Remote.GracefulRestart:
 		return api.CausePeerWithoutFallback
 	}
 	return ""
-}
-
-func (r *router) listStalledPeers() (stalled []api.StalledPeer) {
-	probes := r.viewClient.Probes()
-	if len(probes) == 0 {
-		return nil
-	}
-	for _, request := range r.listFallbacks() {
-		isProbed := slices.ContainsFunc(probes, func(probe api.Probe) bool { return probe.Key == request.Key })
-		isListed := slices.ContainsFunc(stalled, func(entry api.StalledPeer) bool { return entry.Key == request.Key })
-		if request.Reason == api.FallbackDrainStalled && isProbed && !isListed && len(stalled) < api.MaxStalledPeerCount {
-			stalled = append(stalled, api.StalledPeer{Key: request.Key, Peer: shortenPeerName(request.Peer)})
-		}
-	}
-	return stalled
 }

@@ -105,6 +105,10 @@ func (r probedRouter) GetUsages(probes []api.Probe) []drain.Usage {
 	r.table.Read(func(tx *rib.ReadTx) {
 		for index, probe := range probes {
 			stored := tx.GetKeyUsage(probe.Key)
+			for _, p := range r.findSkippedPeers(probe) {
+				skipped := tx.GetSourceKeyUsage(p.receiver.Source(), probe.Key)
+				stored.UsableCount, stored.StoreCount = stored.UsableCount-skipped.UsableCount, stored.StoreCount-skipped.StoreCount
+			}
 			usages[index] = drain.Usage{RouteCount: int(stored.UsableCount), StoreCount: stored.StoreCount}
 			switch {
 			case probe.Key.ASN != r.config.ASN:

@@ -9,9 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
-	"pathseal.example/pathseal/internal/router/fallback"
 	"pathseal.example/pathseal/internal/router/rib"
-	"pathseal.example/pathseal/internal/router/view"
 )
 
 // This file decides when a restarted router advertises, and when it sends End-of-RIB (RFC 4724 section 4.1).
@@ -48,8 +46,6 @@ type awaitedTables struct {
 	// unterminatedCount counts the other peers without graceful restart, which need not send End-of-RIB, and those
 	// that may have sent it early.
 	unterminatedCount int
-	// replacingCount counts the peers with invalid routes that the fallback may replace by unsigned ones.
-	replacingCount int
 	// routeCount counts the prefixes received in the established sessions, and unsignedCount the unsigned routes among them.
 	routeCount, unsignedCount int
 	// sessionCount counts the established sessions, and establishedCount also those that have ended.
@@ -66,8 +62,6 @@ type deferredSession struct {
 	age  time.Duration
 	// isBlocked is true for a peer of blockedCount, and isLegacy for one that does not accept BGPsec.
 	isBlocked, isPathseal, isLegacy bool
-	// needsRestart is true for a peer that sends its routes unsigned only in a new session.
-	needsRestart bool
 }
 
 // restartDeferral is the state of the wait. Its times are relative to the start of BGP.
@@ -85,8 +79,6 @@ type restartDeferral struct {
 	routeCount, unsignedCount, sessionCount int
 	previous                                awaitedTables
 	progressAt                              time.Duration
-	// hasSkippedTables is true once the wait for tables has timed out. A restarted session then delays only End-of-RIB.
-	hasSkippedTables bool
 	// earlyLinks holds the sessions that get End-of-RIB before the table is complete.
 	earlyLinks []*link
 }
@@ -120,18 +112,13 @@ func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) 
 	d.recordProgress(awaited, elapsed)
 	// A peer may be restarting too, or refuse connections during its idle hold time.
 	awaitsSession := elapsed < d.sessionTimeout && awaited.dialledCount+awaited.passiveCount+awaited.openingCount > 0
-	mayConnect := (awaitsSession || awaited.replacingCount > 0) && elapsed < d.connectTimeout
+	mayConnect := awaitsSession && elapsed < d.connectTimeout
 	idleTime := elapsed - d.progressAt
 	mayGrow := awaited.unterminatedCount > 0 && idleTime < tableIdleTimeout
 	isReceiving := awaited.sendingCount > 0 || awaited.withholdingCount > 0 && idleTime < advertisingIdleTimeout
 	awaitsTables := awaited.sendingCount+awaited.withholdingCount+awaited.deferringCount > 0 || mayGrow
-	d.hasSkippedTables = d.hasSkippedTables || !awaitsSession && !d.mayProgress(awaited, elapsed)
-	awaitsRoutes := awaitsTables || awaited.replacingCount > 0
-	if !awaitsSession && (!awaitsTables && awaited.blockedCount == 0 || d.hasSkippedTables) {
-		d.selectSessionToRestart(awaited, elapsed)
-	}
-	d.selectEarlyEndOfRIB(awaited.sessions, !awaitsSession && !awaitsRoutes, elapsed)
-	awaitsRoutes = (awaitsRoutes || awaited.blockedCount > 0) && d.mayProgress(awaited, elapsed)
+	d.selectEarlyEndOfRIB(awaited.sessions, !awaitsSession && !awaitsTables, elapsed)
+	awaitsRoutes := (awaitsTables || awaited.blockedCount > 0) && d.mayProgress(awaited, elapsed)
 	isComplete = !awaitsSession && !awaitsRoutes
 	// An attempt that has connected gets as long again. A hung peer completes connections too, so it gets no more.
 	mayOpen := awaited.openingCount > 0 && elapsed < 2*d.connectTimeout
@@ -180,16 +167,6 @@ func (d *restartDeferral) selectEarlyEndOfRIB(sessions []deferredSession, hasOth
 	}
 }
 
-// selectSessionToRestart extends d.earlyLinks once only routes that need a session restart are missing. A restart before
-// End-of-RIB would drop what the peer retains. Such peers get it one at a time, so that each has the routes of those before it.
-func (d *restartDeferral) selectSessionToRestart(awaited awaitedTables, elapsed time.Duration) {
-	sessions := slices.DeleteFunc(slices.Clone(awaited.sessions), func(session deferredSession) bool { return !session.needsRestart })
-	if len(sessions) > 0 && len(sessions) >= awaited.replacingCount && !slices.Contains(d.earlyLinks, sessions[0].link) {
-		d.earlyLinks = append(d.earlyLinks, sessions[0].link)
-		d.progressAt = elapsed
-	}
-}
-
 // addSession records the established session of a peer.
 func (a *awaitedTables) addSession(history *sessionHistory) {
 	current := history.link
@@ -197,7 +174,6 @@ func (a *awaitedTables) addSession(history *sessionHistory) {
 	session := deferredSession{
 		link: current, age: time.Since(history.establishedAt), isBlocked: awaitsEndOfRIB && current.isBlockedByEndOfRIB(),
 		isPathseal: remote.Features.Has(bgp.FeatureExportClass), isLegacy: remote.BGPsecReceive == familySet{},
-		needsRestart: current.needsFallbackRestart(),
 	}
 	index := len(a.sessions)
 	if role := current.peer.config.Role; role == RoleProvider || role == RolePeer {
@@ -215,16 +191,12 @@ func (a *awaitedTables) addSession(history *sessionHistory) {
 
 // readAwaitedTables counts pending routes too, because a standard cache can serve an older view than the one that the router had.
 func (r *router) readAwaitedTables() (awaited awaitedTables) {
-	currentView := r.views.getAppliedSnapshot().view
 	r.table.Read(func(tx *rib.ReadTx) {
 		for _, p := range r.peers.listPeers() {
 			history := p.sessions.Load()
 			current := history.link
 			counts := tx.GetCounts(p.receiver.Source())
 			awaited.establishedCount += history.establishedCount
-			if counts.States[model.RouteInvalid] > 0 && p.hasRequestableRoutes(tx, currentView) {
-				awaited.replacingCount++
-			}
 			if current != nil {
 				awaited.addSession(history)
 				awaited.routeCount += counts.PrefixCount - counts.RetainedCount
@@ -271,7 +243,7 @@ func (l *link) maySendEndOfRIBEarly() bool {
 
 // needsFallbackRestart reports whether the fallback needs a new session without BGPsec.
 func (l *link) needsFallbackRestart() bool {
-	return l.peer.fallback.getDecision().DeclinesBGPsec && l.needsRenegotiation()
+	return l.peer.fallback.isActive() && l.needsRenegotiation()
 }
 
 // getEndOfRIBGate returns the channel that is closed when the session may carry End-of-RIB.
@@ -284,18 +256,6 @@ func (p *peer) isOpeningSession() bool {
 	connector := p.connector.Load()
 	connectedStates := []string{bgp.StateOpenSent, bgp.StateOpenConfirm, bgp.StateEstablished}
 	return connector != nil && slices.Contains(connectedStates, connector.Status().State)
-}
-
-// hasRequestableRoutes reports whether the peer supplies routes under a retired key or its own revoked one, and can be
-// asked for them unsigned. The earlier process may have advertised the unsigned ones.
-func (p *peer) hasRequestableRoutes(tx *rib.ReadTx, currentView *view.View) bool {
-	current := p.getLink()
-	if p.fallback.requiresBGPsec.Load() || current != nil && selectFallbackMethod(current.session) == fallback.MethodNone {
-		return false
-	}
-	return slices.ContainsFunc(tx.ListRejectedKeys(p.receiver.Source(), fallback.MaxKeyCount), func(id model.KeyID) bool {
-		return fallback.IsRequestable(currentView, p.getSignerASN(), id)
-	})
 }
 
 // deferAdvertising closes r.advertising and opens r.endOfRIBGates. At a first start it does so at once.
@@ -328,8 +288,10 @@ func (r *router) deferAdvertising(ctx context.Context) {
 		if isComplete {
 			return
 		}
-		links, _ := r.selectLinksToRenegotiate()
-		r.restartSessions(ctx, slices.DeleteFunc(links, func(current *link) bool { return !current.needsFallbackRestart() }))
+		// The end of a session that has carried no UPDATE leaves the peer's retention as it is.
+		if !isClosed(r.advertising) {
+			r.restartSessions(ctx, slices.DeleteFunc(r.peers.listLinks(), func(current *link) bool { return !current.needsFallbackRestart() }))
+		}
 		select {
 		case <-ctx.Done():
 			return

@@ -154,56 +154,6 @@ func TestRestartDeferralFollowsProgress(t *testing.T) {
 	}
 }
 
-func TestRestartedRouterHoldsEndOfRIBUntilARevokedSignerHasSentItsRoutesUnsigned(t *testing.T) {
-	h := newHarness(t, time.Hour)
-	h.peerFeatures = bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys
-	h.config.RestartTime = config.Duration(time.Hour)
-	h.startRouter()
-	h.publishKeys(h.key)
-	h.deliverKey(h.key)
-	h.stop()
-	h.startRouter()
-	h.publishKeys(h.key)
-	upstream := h.connectPeer(upstreamASN, true)
-	signed := h.connectPeer(signedASN, true)
-	legacy := h.connectPeer(legacyASN, false)
-	upstream.announceRoutes(0, 5, h.upstreamKey)
-	legacy.announceUnsigned(5, 6)
-	waitForValue(t, "received routes", api.ReceivedCounts{Unsigned: 1, Invalid: 5}, func() api.ReceivedCounts {
-		h.publishKeys(h.key)
-		return h.getStatus().Routes.Received
-	})
-	for _, peer := range []*testPeer{upstream, signed, legacy} {
-		peer.sendEndOfRIB()
-	}
-	upstream.waitForUnsignedKeys(h.upstreamKey.getID())
-	signed.waitForRoutes(1, nil)
-	upstream.announceUnsigned(0, 5)
-	signed.waitForEndOfRIB()
-	assert.Equal(t, 6, readField(signed, &signed.endOfRIBRouteCounts)[0])
-}
-
-func TestRestartedRouterHoldsEndOfRIBUntilItCarriesARevokedStandardSignerUnsigned(t *testing.T) {
-	h := newHarness(t, time.Hour)
-	h.config.RestartTime = config.Duration(time.Hour)
-	h.startRouter()
-	h.publishKeys(h.upstreamKey, h.key)
-	h.deliverKey(h.key)
-	h.publishKeys(h.key)
-	h.stop()
-	h.startRouter()
-	h.publishKeys(h.key)
-	upstream := h.connectPeer(upstreamASN, true)
-	signed := h.connectPeer(signedASN, true)
-	legacy := h.connectPeer(legacyASN, false)
-	upstream.announceRoutes(0, 5, h.upstreamKey)
-	for _, peer := range []*testPeer{upstream, signed, legacy} {
-		peer.sendEndOfRIB()
-	}
-	signed.waitForEndOfRIB()
-	assert.Equal(t, 5, readField(signed, &signed.endOfRIBRouteCounts)[0])
-}
-
 func TestRestartedRouterHoldsEndOfRIBForPeersThatDoNotDelayItsAdvertising(t *testing.T) {
 	for name, editCapabilities := range map[string]func(*bgp.Capabilities){
 		"without graceful restart": func(c *bgp.Capabilities) { c.GracefulRestart = false },

@@ -1,113 +1,81 @@
 package router
 
 import (
-	"maps"
-	"slices"
-	"sync"
+	"cmp"
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/view"
 )
 
-// retainedKeys holds the retired keys whose routes are still in use, as unsigned ones.
-type retainedKeys struct {
-	cycle model.Cycle
-	mutex sync.Mutex
-	// deadlines are values of clock.Now.
-	deadlines map[model.KeyID]time.Duration
-	// checkedVersion is the view.View.KeysVersion against which all of deadlines have been checked, or 0.
-	checkedVersion uint64
+// This file keeps the keys that a scheduled rollover has revoked in a snapshot, for as long as P4 allows.
+
+func (s *validationSnapshot) isRetired(id model.KeyID) bool {
+	_, isRetired := s.retired[id]
+	return isRetired
 }
 
-// addKeys returns those of removed, the keys of previous that next lacks, whose routes P4 allows to stay in use.
-func (k *retainedKeys) addKeys(previous, next *view.View, removed []model.KeyID, now view.Instant) rib.KeySet {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	added := rib.KeySet{}
-	for _, id := range removed {
-		revokedAt, isRetired := next.FindRetiredKey(id)
-		if !isRetired || len(next.FindKeys(id)) > 0 {
-			continue
-		}
-		// The revocation followed the read behind previous, whatever the wall clocks say.
-		start := max(now.Boot-max(now.Wall.Sub(revokedAt), 0), previous.ReadAt)
-		if deadline := start + k.cycle.RetiredKeyTimeout(); deadline > now.Boot {
-			k.deadlines[id] = deadline
-			k.checkedVersion = 0
-			added[id] = true
+// deriveRetired returns the field retired of the snapshot that follows s with the view next.
+func (s *validationSnapshot) deriveRetired(next *view.View, now view.Instant) map[model.KeyID]time.Duration {
+	isRetired := func(current *view.View, id model.KeyID) bool {
+		return current.IsRetired(id) && len(current.FindKeys(id)) == 0
+	}
+	retired := map[model.KeyID]time.Duration{}
+	for id, deadline := range s.retired {
+		if deadline > now.Boot && isRetired(next, id) {
+			retired[id] = deadline
 		}
 	}
-	if next != nil && (previous == nil || previous.KeysVersion != next.KeysVersion) {
-		// A peer may also be asked for its routes under a retired key that the view never held.
-		for _, key := range next.RetiredKeys {
-			remaining := k.cycle.RetiredKeyTimeout() - max(now.Wall.Sub(key.RevokedAt), 0)
-			if remaining > 0 && k.deadlines[key.KeyID] == 0 && !previous.IsRetired(key.KeyID) {
-				k.deadlines[key.KeyID], k.checkedVersion = now.Boot+remaining, 0
-			}
+	if s.view != nil && s.view.KeysVersion == next.KeysVersion {
+		return retired
+	}
+	for _, key := range next.RetiredKeys {
+		revokedAt := now.Boot - max(now.Wall.Sub(key.RevokedAt), 0)
+		if len(s.view.FindKeys(key.KeyID)) > 0 {
+			revokedAt = max(revokedAt, s.view.ReadAt) // The revocation followed that read, whatever the wall clocks say.
+		}
+		deadline := revokedAt + s.cycle.RetiredKeyTimeout()
+		if deadline > now.Boot && isRetired(next, key.KeyID) && !isRetired(s.view, key.KeyID) {
+			retired[key.KeyID] = deadline
 		}
 	}
-	return added
+	return retired
 }
 
-// takeExpiredKeys removes and returns the keys that have reached their deadline, or that an emergency has made stolen ones.
-func (k *retainedKeys) takeExpiredKeys(current *view.View, now time.Duration) (expired []model.KeyID) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if len(k.deadlines) == 0 {
-		return nil
-	}
-	isViewChecked := current.KeysVersion == k.checkedVersion
-	k.checkedVersion = current.KeysVersion
-	for id, deadline := range k.deadlines {
-		switch {
-		case isViewChecked && now < deadline:
-		case len(current.FindKeys(id)) > 0:
-			delete(k.deadlines, id) // A repository recovery has lost the revocation.
-		case now >= deadline || !current.IsRetired(id):
-			delete(k.deadlines, id)
-			expired = append(expired, id)
+// updateRetiredKeys adds to s.keys the retired keys that previous lacked, and removes those whose period has ended.
+func (s *validationSnapshot) updateRetiredKeys(previous *validationSnapshot, changes *keyChanges) {
+	for id := range s.retired {
+		if s.keys[id] == nil {
+			s.keys[id] = cmp.Or(ingress.NewKey(s.view.ListWithdrawnPoints(id)), ingress.NewRecoverableKey(id.SKI))
+			changes.added = append(changes.added, id)
 		}
 	}
-	return expired
+	for id := range previous.retired {
+		if !s.isRetired(id) && len(s.view.FindKeys(id)) == 0 {
+			delete(s.keys, id)
+			changes.removed = append(changes.removed, id)
+		}
+	}
 }
 
-// computeDelay returns the time until takeExpiredKeys is due.
-func (k *retainedKeys) computeDelay(now time.Duration) time.Duration {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	delay := k.cycle.PollInterval()
-	for _, deadline := range k.deadlines {
+// joinRetiredKeys returns the keys that are retired in any of snapshots.
+func joinRetiredKeys(snapshots ...*validationSnapshot) rib.KeySet {
+	keys := rib.KeySet{}
+	for _, snapshot := range snapshots {
+		for id := range snapshot.retired {
+			keys[id] = true
+		}
+	}
+	return keys
+}
+
+// computeRetirementDelay returns the time until the first period of a retired key ends, and at most the poll interval.
+func (s *validationSnapshot) computeRetirementDelay(now time.Duration) time.Duration {
+	delay := s.cycle.PollInterval()
+	for _, deadline := range s.retired {
 		delay = min(delay, deadline-now)
 	}
 	return delay
 }
-
-func (k *retainedKeys) listKeys() []model.KeyID {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return slices.Collect(maps.Keys(k.deadlines))
-}
-
-func (k *retainedKeys) hasKey(id model.KeyID) bool {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return k.deadlines[id] != 0
-}
-
-// listNoLongerRetired returns the retired keys of previous that are not retired in next.
-func listNoLongerRetired(previous, next *view.View) (ids []model.KeyID) {
-	if previous == nil || previous.KeysVersion == next.KeysVersion {
-		return nil
-	}
-	for _, key := range previous.RetiredKeys {
-		if !next.IsRetired(key.KeyID) {
-			ids = append(ids, key.KeyID)
-		}
-	}
-	return ids
-}
-
-// IsRetired implements ingress.Validator.
-func (s *validationSnapshot) IsRetired(id model.KeyID) bool { return s.retainedKeys.hasKey(id) }

@@ -31,80 +31,116 @@ func (p *testPeer) announceStripped(start, end int, keys ...*testKey) {
 	}
 }
 
-func TestRoutesUnderRetiredKeyStayUnsignedUntilTheirReplacementsArrive(t *testing.T) {
-	h := newHarness(t, time.Minute)
+// startRetirementFabric is startFabric with a relay session to the peer "signed" and a standard BGPsec session to "legacy".
+func (h *harness) startRetirementFabric() (upstream, relay, standard *testPeer) {
+	h.startSigningRouter(nil)
+	upstream, standard = h.connectPeer(upstreamASN, true), h.connectPeer(legacyASN, true)
+	h.peerFeatures = bgp.FeatureRelay
+	return upstream, h.connectPeer(signedASN, true), standard
+}
+
+func (h *harness) getBestRoute(number int) api.Route {
+	return getJSON[api.RouteDetail](h, api.PathRoutes+"?prefix="+makePrefix(number).Netip().String()).Routes[0]
+}
+
+func TestRoutesUnderRetiredKeyChangeOnlyTheirLabelUntilTheirReplacementsArrive(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.config.Peers[0].RequireBGPsec = true
 	newKey := newTestKey(t, originASN)
-	h.peerFeatures = bgp.FeatureUnsignedFallback
-	upstream, signed, legacy := h.startFabric()
+	upstream, relay, standard := h.startRetirementFabric()
 	upstream.announceRoutes(0, 6, h.originKey, h.upstreamKey)
-	signed.waitForRoutes(6, h.key)
+	relay.waitForRoutes(6, h.key)
+	standard.announceUnsigned(0, 1) // It is shorter, so it would displace an unsigned route.
+	h.waitForReceived(api.ReceivedCounts{Valid: 6, Unsigned: 1})
+	bestChangeCount := h.getStatus().Counters.BestChanges
 
 	h.retireOriginKey(time.Now(), newKey)
-	assert.Equal(t, api.BestCounts{Unsigned: 6}, h.getStatus().Routes.Best)
-	signed.waitForRoutes(6, nil)
-	upstream.waitForUnsignedKeys(h.originKey.getID())
+	assert.Equal(t, api.BestCounts{Retired: 6}, h.getStatus().Routes.Best)
+	assert.Equal(t, 6, getJSON[[]api.Peer](h, api.PathPeers)[0].Received.Retired)
+	route := h.getBestRoute(0)
+	assert.Equal(t, []string{"retired", "verified", "retired-key"}, []string{route.State, route.Hops[0].Result, route.Hops[1].Result})
+	standard.waitForRoutes(6, nil)
+	assert.Equal(t, bestChangeCount, h.getStatus().Counters.BestChanges)
+	assert.Equal(t, 6, readField(relay, &relay.updateCount))
 
-	// A repeated or re-signed route keeps its predecessor, and a new one is not accepted.
+	// Route 7 has the signatures of another prefix.
 	upstream.announceRoutes(4, 7, h.originKey, h.upstreamKey)
-	h.waitForReceived(api.ReceivedCounts{Unsigned: 6, Invalid: 3})
-	assert.Equal(t, api.BestCounts{Unsigned: 6}, h.getStatus().Routes.Best)
+	upstream.send(upstream.encodePaths(7, signPaths(0, 1, h.originKey, h.upstreamKey)))
+	h.waitForReceived(api.ReceivedCounts{Retired: 7, Unsigned: 1, Invalid: 1})
+	relay.waitForRoutes(7, h.key)
+	standard.waitForRoutes(7, nil)
 
 	upstream.announceRoutes(0, 7, newKey, h.upstreamKey)
-	h.waitForReceived(api.ReceivedCounts{Valid: 7})
-	signed.waitForRoutes(7, h.key)
-	legacy.waitForRoutes(7, nil)
-	upstream.waitForUnsignedKeys()
-	assert.Zero(t, readField(signed, &signed.withdrawalCount)+readField(legacy, &legacy.withdrawalCount))
+	h.waitForReceived(api.ReceivedCounts{Valid: 7, Unsigned: 1, Invalid: 1})
+	standard.waitForRoutes(7, h.key)
+	assert.Zero(t, readField(relay, &relay.withdrawalCount)+readField(standard, &standard.withdrawalCount))
+}
+
+func TestPackedRoutesUnderRetiredKeyGoUnsignedToAPeerWithoutTheRelay(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	newKey, newUpstreamKey := newTestKey(t, originASN), newTestKey(t, upstreamASN)
+	upstream, downstream := h.startPackedFabric(newKey, newUpstreamKey)
+	waitForPackedCount := func(expected int) {
+		waitForValue(t, "packed route count", expected, func() int { return len(downstream.getPackedRoutes()) })
+	}
+	upstream.send(attestSet(makeSet(0, 4), h.originKey, h.upstreamKey).encode(true, 0))
+	waitForPackedCount(4)
+	h.retireOriginKey(time.Now(), newKey, newUpstreamKey)
+	waitForPackedCount(0)
+	upstream.sendAndWait(attestSet(makeSet(0, 4), h.originKey, newUpstreamKey).encode(false, 0))
+	h.waitForReceived(api.ReceivedCounts{Retired: 4})
+	upstream.send(attestSet(makeSet(0, 4), newKey, newUpstreamKey).encode(false, 0))
+	h.waitForReceived(api.ReceivedCounts{Valid: 4})
+	waitForPackedCount(4)
+	assert.Zero(t, readField(&downstream.testPeer, &downstream.withdrawalCount))
 }
 
 func TestRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation(t *testing.T) {
 	const cycle = model.Cycle(4 * time.Second)
 	h := newHarness(t, time.Duration(cycle))
-	h.peerFeatures = bgp.FeatureUnsignedFallback
-	upstream, signed, _ := h.startFabric()
+	upstream, relay, standard := h.startRetirementFabric()
 	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
-	signed.waitForRoutes(5, h.key)
+	relay.waitForRoutes(5, h.key)
 	revokedAt := time.Now()
 	h.retireOriginKey(revokedAt)
-	upstream.announceStripped(0, 2, h.originKey, h.upstreamKey)
-	signed.waitForRoutes(2, nil)
+	relay.waitForRoutes(0, nil)
+	standard.waitForRoutes(0, nil)
 	assert.Greater(t, time.Since(revokedAt), time.Duration(cycle))
 	assert.Less(t, time.Since(revokedAt), cycle.FreshnessLimit())
-	h.waitForReceived(api.ReceivedCounts{Unsigned: 2, Invalid: 3})
-
-	// The request ends too, and the signed routes that return keep no unsigned predecessor.
-	upstream.waitForUnsignedKeys()
-	upstream.announceRoutes(0, 2, h.originKey, h.upstreamKey)
-	h.waitForReceived(api.ReceivedCounts{Invalid: 5})
-	signed.waitForRoutes(0, nil)
+	upstream.announceRoutes(5, 6, h.originKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Invalid: 6})
+	assert.Equal(t, 1, readField(upstream, &upstream.sessionCount))
 }
 
-func TestStandardPeersRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation(t *testing.T) {
-	const cycle = model.Cycle(4 * time.Second)
-	h := newHarness(t, time.Duration(cycle))
-	upstream, _, legacy := h.startFabric()
-	waitForSession := func(expectedCount int) {
-		waitForValue(t, "session count", expectedCount, func() int {
-			h.publishKeys(h.upstreamKey, h.key) // The view stays fresh.
-			return readField(upstream, &upstream.sessionCount)
-		})
-	}
-	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
-	upstream.sendEndOfRIB()
-	legacy.waitForRoutes(5, nil)
-	revokedAt := time.Now()
-	h.retireOriginKey(revokedAt)
-	waitForSession(2)
-	upstream.announceStripped(0, 5, h.originKey, h.upstreamKey)
-	upstream.sendEndOfRIB()
+// The router has never held the key, so it recovers the public key from a signature.
+func TestForgedRouteStaysInvalidUnderARetiredKeyWithoutARecordedPublicKey(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	retiredKey, forger := newTestKey(t, upstreamASN), newTestKey(t, upstreamASN)
+	forger.ski = retiredKey.ski
+	h.retiredKeys = []rtr.RetiredKey{{KeyID: retiredKey.getID(), RevokedAt: time.Now()}}
+	h.startSigningRouter(nil)
+	upstream := h.connectPacked(upstreamASN)
+	upstream.announceRoutes(0, 1, forger)
+	upstream.announceRoutes(1, 3, h.originKey, retiredKey)
+	upstream.announceRoutes(3, 4, h.originKey, forger)
+	genuine := attestSet(makeSet(4, 8), h.originKey, retiredKey)
+	upstream.sendAndWait(attestSet(makeSet(8, 12), h.originKey, retiredKey).replaceAttestation(0, genuine, 0).encode(true, 0),
+		genuine.encode(true, 0))
+	h.waitForReceived(api.ReceivedCounts{Retired: 6, Invalid: 6})
+	assert.Equal(t, "retired-key", h.getBestRoute(1).Hops[0].Result)
+	assert.Equal(t, "bad-signature", h.getBestRoute(0).Hops[0].Result)
+}
 
-	waitForSession(3)
-	assert.Zero(t, readField(legacy, &legacy.withdrawalCount))
-	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
-	upstream.sendEndOfRIB()
-	legacy.waitForRoutes(0, nil)
-	assert.Less(t, time.Since(revokedAt), cycle.FreshnessLimit())
-	h.waitForReceived(api.ReceivedCounts{Invalid: 5})
+func TestPendingRouteBecomesRetiredIfItsKeyWasRevokedUnseen(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	upstream, _, legacy := h.startFabric()
+	unseenKey := newTestKey(t, originASN)
+	upstream.announceRoutes(0, 2, unseenKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Pending: 2})
+	h.retiredKeys = []rtr.RetiredKey{{KeyID: unseenKey.getID(), RevokedAt: time.Now()}}
+	h.publishKeys(h.upstreamKey, h.key)
+	h.waitForReceived(api.ReceivedCounts{Retired: 2})
+	legacy.waitForRoutes(2, nil)
 }
 
 func TestRouterThatLearnsOfARetirementTooLateKeepsNoRoute(t *testing.T) {
@@ -121,44 +157,23 @@ func TestRouterThatLearnsOfARetirementTooLateKeepsNoRoute(t *testing.T) {
 
 func TestEmergencyMakesARetiredKeyAStolenOne(t *testing.T) {
 	h := newHarness(t, time.Hour)
-	h.peerFeatures = bgp.FeatureUnsignedFallback
-	upstream, signed, _ := h.startFabric()
+	h.config.Policies = []policy.Config{{Name: "in", Rules: []policy.RuleConfig{{PathState: "valid", AddCommunities: []string{"1:1"}}}}}
+	upstream, relay, standard := h.startRetirementFabric()
 	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
-	signed.waitForRoutes(5, h.key)
+	relay.waitForRoutes(5, h.key)
 	h.retireOriginKey(time.Now())
-	upstream.waitForUnsignedKeys(h.originKey.getID())
-	upstream.announceStripped(0, 2, h.originKey, h.upstreamKey)
-	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
-	h.waitForReceived(api.ReceivedCounts{Unsigned: 5, Invalid: 1})
+	h.config.Peers[0].ImportPolicies = []string{"in"}
+	require.NoError(t, h.reloadConfig())
+	require.Equal(t, api.ReceivedCounts{Retired: 5}, h.getReceived())
+	waitForValue(t, "community count", 1, func() int { return len(standard.getRoute(4).communities) })
 
 	h.retiredKeys = nil
 	h.publishKeys(h.upstreamKey, h.key)
-	assert.Equal(t, api.BestCounts{Unsigned: 1}, h.getStatus().Routes.Best)
-	upstream.waitForUnsignedKeys()
-	upstream.announceRoutes(1, 2, h.originKey, h.upstreamKey)
-	signed.waitForRoutes(0, nil)
-}
-
-func TestRouteThatChangesDuringARecheckKeepsItsPredecessorForATimeout(t *testing.T) {
-	h := newHarness(t, 4*time.Second)
-	h.peerFeatures = bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys
-	upstream, _, legacy := h.startFabric()
-	h.publishKeys(h.originKey, h.key) // An emergency revokes the peer's key.
-	upstream.announceRoutes(0, 2, h.upstreamKey)
-	upstream.waitForUnsignedKeys(h.upstreamKey.getID())
-	upstream.announceStripped(0, 2, h.upstreamKey)
-	legacy.waitForRoutes(2, nil)
-
-	upstream.waitForUnsignedKeys()
-	upstream.announceRoutes(0, 2, h.originKey, h.upstreamKey)
-	upstream.waitForUnsignedKeys(h.upstreamKey.getID())
-	assert.Equal(t, api.BestCounts{Unsigned: 2}, h.getStatus().Routes.Best)
-	upstream.announceStripped(0, 1, h.originKey, h.upstreamKey)
-
-	// Only the route that the peer never sends unsigned goes.
-	h.waitForReceived(api.ReceivedCounts{Unsigned: 1, Invalid: 1})
-	legacy.waitForRoutes(1, nil)
-	assert.Equal(t, 1, readField(legacy, &legacy.withdrawalCount))
+	assert.Zero(t, h.getStatus().Routes.Best)
+	relay.waitForRoutes(0, nil)
+	standard.waitForRoutes(0, nil)
+	upstream.announceRoutes(5, 6, h.originKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Invalid: 6})
 }
 
 func TestReloadAndPeerDrainKeepTheTimeoutOfARetiredKey(t *testing.T) {

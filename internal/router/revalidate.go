@@ -27,11 +27,11 @@ func (a *viewApplier) delayRevalidation(receivers []*ingress.Receiver, work *rev
 }
 
 func (w *revalidation) listSteps(receivers []*ingress.Receiver) (steps []ingress.RevalidationStep) {
-	steps = appendKeyStep(steps, transition.CauseKeyRemoved, w.removed, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
-		return route.State == model.RoutePending || route.State == model.RouteInvalid && tx.HasPredecessor(route.Source, index)
+	steps = appendKeyStep(steps, transition.CauseKeyRemoved, w.removed, func(_ *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+		return route.State == model.RoutePending
 	})
 	steps = appendKeyStep(steps, transition.CauseKeyAdded, w.added, func(_ *rib.ReadTx, _ rib.Index, route rib.Route) bool {
-		return route.State == model.RoutePending || route.State == model.RouteInvalid || route.State == model.RouteUnsigned
+		return route.State == model.RoutePending || route.State == model.RouteInvalid
 	})
 	steps = append(steps, ingress.RevalidationStep{
 		Cause: transition.CauseKeyMissing, GetScope: func(tx *rib.ReadTx) rib.Scope { return getPendingScope(tx, receivers) },

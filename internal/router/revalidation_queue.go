@@ -3,11 +3,12 @@ package router
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
-	"pathseal.example/pathseal/internal/router/fallback"
 )
 
 // revalidation is the work that remains after one or more switches of the snapshot. It waits for the peers' queued
@@ -18,16 +19,7 @@ type revalidation struct {
 	added, removed []model.KeyID
 	// hasOriginChanged is nil if the ROAs are the same.
 	hasOriginChanged func(netip.Prefix) bool
-	// resumeExpiry is nil if no key was added.
-	resumeExpiry func()
-	finished     chan struct{}
-}
-
-func (w *revalidation) markFinished() {
-	if w.resumeExpiry != nil {
-		w.resumeExpiry()
-	}
-	close(w.finished)
+	finished         chan struct{}
 }
 
 // revalidationQueue merges the revalidations that have not started.
@@ -43,16 +35,12 @@ func (q *revalidationQueue) addRevalidation(work *revalidation) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if earlier := q.next; earlier != nil {
-		work.added, work.removed = fallback.MergeKeys(earlier.added, work.added), fallback.MergeKeys(earlier.removed, work.removed)
+		work.added = sortedset.New(slices.Concat(earlier.added, work.added), model.KeyID.Compare)
+		work.removed = sortedset.New(slices.Concat(earlier.removed, work.removed), model.KeyID.Compare)
 		if work.hasOriginChanged == nil {
 			work.hasOriginChanged = earlier.hasOriginChanged
 		} else if earlier.hasOriginChanged != nil {
 			work.hasOriginChanged = func(netip.Prefix) bool { return true }
-		}
-		if work.resumeExpiry == nil {
-			work.resumeExpiry = earlier.resumeExpiry
-		} else if earlier.resumeExpiry != nil {
-			earlier.resumeExpiry()
 		}
 	}
 	work.finished = make(chan struct{})
@@ -91,7 +79,7 @@ func (a *viewApplier) runRevalidations(ctx context.Context) {
 		}
 		a.revalidateForView(work)
 		a.revalidatedOrigins.Store(work.current.origins)
-		work.markFinished()
+		close(work.finished)
 		if next := work.current.view; next != reported.view {
 			a.onApplied(next)
 			a.refreshForPendingRoutes(next)

@@ -11,18 +11,14 @@ import (
 
 func TestRevalidationsThatWaitForAPeerAreMerged(t *testing.T) {
 	var queue revalidationQueue
-	resumeCount := 0
-	resumeExpiry := func() { resumeCount++ }
 	first, second := []model.KeyID{{ASN: 1}}, []model.KeyID{{ASN: 2}}
-	queue.addRevalidation(&revalidation{added: first, resumeExpiry: resumeExpiry, hasOriginChanged: func(netip.Prefix) bool { return true }})
-	queue.addRevalidation(&revalidation{added: second, removed: first, resumeExpiry: resumeExpiry})
+	queue.addRevalidation(&revalidation{added: first, hasOriginChanged: func(netip.Prefix) bool { return true }})
+	queue.addRevalidation(&revalidation{added: second, removed: first})
 	queue.addRevalidation(&revalidation{hasOriginChanged: func(netip.Prefix) bool { return false }})
 
 	merged := queue.takeRevalidation()
 	assert.Equal(t, []model.KeyID{first[0], second[0]}, merged.added)
 	assert.Equal(t, first, merged.removed)
 	assert.True(t, merged.hasOriginChanged(netip.Prefix{}))
-	merged.resumeExpiry()
-	assert.Equal(t, 2, resumeCount)
 	assert.Nil(t, queue.takeRevalidation())
 }

@@ -72,8 +72,9 @@ type router struct {
 	// originationCount rises with each change to the routes of local.
 	originationCount atomic.Uint64
 	report           reportState
-	// removedKeys holds the immutable lists of announceRemovedKeys, or nil.
-	removedKeys atomic.Pointer[removedKeys]
+	// missingKeys is nil before the first view, and stalledPeers before the first pass of refreshStalledPeers.
+	missingKeys  atomic.Pointer[missingKeyList]
+	stalledPeers atomic.Pointer[map[model.KeyID][]*peer]
 	// advertising is closed when the router may send routes.
 	advertising   chan struct{}
 	endOfRIBGates endOfRIBGates
@@ -111,7 +112,7 @@ func Run(ctx context.Context, configPath string) error {
 	process.SetReloadHook(r.reloadConfig)
 	tasks := []func(context.Context) error{r.runSpeaker, r.views.followViews, r.monitorView, r.followKernel, r.monitorRouting}
 	if loaded.BGPsec {
-		tasks = append(tasks, r.sendReports, r.answerProbes, r.runFallback)
+		tasks = append(tasks, r.sendReports, r.answerProbes, r.runFallback, r.refreshStalledPeers)
 	}
 	return process.Run(ctx, tasks...)
 }
@@ -129,16 +130,16 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 	r.ingress = ingress.NewPipeline(ingress.Options{
 		StoreHints: func(tx *rib.Tx, index rib.Index, hints []p256.Hint) { r.egress.StoreHints(tx, index, hints) },
 		Table:      r.table, Recorder: &r.recorder, ASN: config.ASN,
-		RestartTime: config.RestartTime.Duration(), PredecessorTimeout: r.cycle.PredecessorTimeout(),
+		RestartTime:    config.RestartTime.Duration(),
 		RetentionLimit: r.cycle.FreshnessLimit(), RevalidationTimeout: r.cycle.InputBarrierTimeout(),
 		GetValidator: func() ingress.Validator { return r.views.getSnapshot() },
 		OnPending: func(*ingress.Receiver) {
 			r.viewClient.RequestRefresh()
+			r.viewClient.RequestQuery()
 			notify.Send(r.signals.fallback)
 		},
-		OnAwaitingUnsigned: func() { notify.Send(r.signals.fallback) },
-		OnEndOfRIB:         func() { notify.Send(r.signals.session) },
-		BeforeCommit:       func(tx *rib.Tx) { r.views.recordStaleness(tx) },
+		OnEndOfRIB:   func() { notify.Send(r.signals.session) },
+		BeforeCommit: func(tx *rib.Tx) { r.views.recordStaleness(tx) },
 	})
 	r.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
 		r.egress = egress.NewPipeline(tx, egress.Options{

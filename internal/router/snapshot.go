@@ -21,24 +21,37 @@ type validationSnapshot struct {
 	// view is nil before the first view.
 	view    *view.View
 	origins *view.Origins
-	keys    map[model.KeyID]*ingress.Key
-	// retainedKeys is that of the viewApplier, and changes with time.
-	retainedKeys *retainedKeys
+	// keys holds those of view and of retired.
+	keys map[model.KeyID]*ingress.Key
+	// retired holds, for each retired key whose routes are still used, the end of that period on clock.Now.
+	retired map[model.KeyID]time.Duration
 }
 
-// deriveNext returns the snapshot of the next view, and the keys that differ. A key that has lost one of its points is in both lists.
-func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, logger *slog.Logger) (
-	derived *validationSnapshot, added, removed []model.KeyID,
+// keyChanges lists the differences between the keys of two snapshots. A key that has lost one of its points is in added and in removed.
+type keyChanges struct {
+	added, removed []model.KeyID
+	// retired lists the keys that have left the view, but not the snapshot.
+	retired []model.KeyID
+}
+
+// deriveNext returns the snapshot of the next view at the given time.
+func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, now view.Instant, logger *slog.Logger) (
+	derived *validationSnapshot, changes keyChanges,
 ) {
-	derived = &validationSnapshot{s.cycle, next, origins, s.keys, s.retainedKeys}
-	if next == nil || s.view != nil && s.view.KeysVersion == next.KeysVersion {
-		return derived, nil, nil
+	derived = &validationSnapshot{s.cycle, next, origins, s.keys, s.retired}
+	if next == nil || s.view != nil && s.view.KeysVersion == next.KeysVersion && s.computeRetirementDelay(now.Boot) > 0 {
+		return derived, changes
 	}
+	derived.retired = s.deriveRetired(next, now)
 	derived.keys = maps.Clone(s.keys)
 	if derived.keys == nil {
 		derived.keys = make(map[model.KeyID]*ingress.Key, len(next.Keys))
 	}
 	for _, id := range next.ListChangedKeys(s.view) {
+		if derived.isRetired(id) {
+			changes.retired = append(changes.retired, id)
+			continue
+		}
 		var points [][65]byte
 		for _, key := range next.FindKeys(id) {
 			points = append(points, key.PublicKey)
@@ -46,16 +59,17 @@ func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, 
 		key := ingress.NewKey(points)
 		if previous := s.keys[id]; previous != nil && (key == nil || !key.ExtendKey(previous)) {
 			delete(derived.keys, id)
-			removed = append(removed, id)
+			changes.removed = append(changes.removed, id)
 		}
 		if key != nil {
 			derived.keys[id] = key
-			added = append(added, id)
+			changes.added = append(changes.added, id)
 		} else if len(points) > 0 {
 			logger.Warn("router key is not a P-256 point", "asn", id.ASN, "ski", id.SKI)
 		}
 	}
-	return derived, added, removed
+	derived.updateRetiredKeys(s, &changes)
+	return derived, changes
 }
 
 // addKeys returns s with the added keys of next, or nil if there are none or one replaces a key of s.
@@ -65,7 +79,14 @@ func (s *validationSnapshot) addKeys(next *validationSnapshot, added []model.Key
 	}
 	extended := *s
 	extended.keys = maps.Clone(s.keys)
-	maps.Copy(extended.keys, next.keys)
+	extended.retired = map[model.KeyID]time.Duration{}
+	maps.Copy(extended.retired, s.retired)
+	for _, id := range added {
+		extended.keys[id] = next.keys[id]
+		if next.isRetired(id) {
+			extended.retired[id] = next.retired[id]
+		}
+	}
 	return &extended
 }
 
@@ -93,13 +114,13 @@ func (s *validationSnapshot) getFreshTime() time.Duration {
 	return s.view.ComputeFreshTime(s.cycle, clock.Now())
 }
 
-// getViewEvent describes the view for the transition log.
+// getViewEvent describes the view for the transition log. It omits the retired keys in added.
 func (s *validationSnapshot) getViewEvent(fresh bool, added, removed []model.KeyID) transition.Event {
 	event := transition.Event{
 		Position: s.view.Position, Attested: s.view.Attested, Fresh: fresh, RemovedKeys: removed,
 		ReadAt: time.Now().Add(s.view.ReadAt - clock.Now()),
 	}
-	for _, id := range added {
+	for _, id := range slices.DeleteFunc(slices.Clone(added), s.isRetired) {
 		for _, point := range s.keys[id].Points() {
 			event.AddedKeys = append(event.AddedKeys, transition.ViewKey{KeyID: id, PublicKey: point[:]})
 		}

@@ -21,7 +21,7 @@ func (r *router) getViewStatus() api.ViewStatus {
 	age := clock.Now() - current.view.ReadAt
 	status := api.ViewStatus{
 		State: viewExpired, Epoch: current.view.Position.Epoch, Serial: current.view.Position.Serial,
-		AgeSeconds: age.Seconds(), KeyCount: len(current.keys), ROACount: current.view.ROAs.Len(),
+		AgeSeconds: age.Seconds(), KeyCount: len(current.keys) - len(current.retired), ROACount: current.view.ROAs.Len(),
 	}
 	if age < r.cycle.FreshnessLimit() {
 		status.State = viewFresh
@@ -31,21 +31,21 @@ func (r *router) getViewStatus() api.ViewStatus {
 	return status
 }
 
-// splitValid derives the stale state: verified routes are valid only under a fresh view.
-func splitValid(counts *rib.StateCounts, fresh bool) (validCount, staleCount int) {
+// splitValid derives the stale state: verified routes that are not retired are valid only under a fresh view.
+func splitValid(counts *rib.StateCounts, retiredCount int, fresh bool) (validCount, staleCount int) {
 	if fresh {
-		return counts[model.RouteValid], 0
+		return counts[model.RouteValid] - retiredCount, 0
 	}
-	return 0, counts[model.RouteValid]
+	return 0, counts[model.RouteValid] - retiredCount
 }
 
-func summarizeReceived(counts rib.StateCounts, fresh bool) api.ReceivedCounts {
+func summarizeReceived(counts rib.StateCounts, retiredCount int, fresh bool) api.ReceivedCounts {
 	summary := api.ReceivedCounts{
-		Unsigned: counts[model.RouteUnsigned], Pending: counts[model.RoutePending],
+		Retired: retiredCount, Unsigned: counts[model.RouteUnsigned], Pending: counts[model.RoutePending],
 		Invalid:  counts[model.RouteInvalid] + counts[model.RouteOriginInvalid],
 		Filtered: counts[model.RouteFiltered],
 	}
-	summary.Valid, summary.Stale = splitValid(&counts, fresh)
+	summary.Valid, summary.Stale = splitValid(&counts, retiredCount, fresh)
 	return summary
 }
 
@@ -75,8 +75,10 @@ func (r *router) readStatus(tx *rib.ReadTx) api.RouterStatus {
 			Verifications: counters.VerificationCount, Signatures: r.egress.GetSignatureCount(), BestChanges: statistics.BestChangeCount,
 		},
 	}
-	received := tx.GetCounts(r.importer.Source()).States
+	received, retired := tx.GetCounts(r.importer.Source()).States, tx.CountRetiredRoutes()
+	retiredCount := 0
 	for _, p := range r.peers.listPeers() {
+		retiredCount += retired.BySource[p.receiver.Source()]
 		for state, count := range tx.GetCounts(p.receiver.Source()).States {
 			received[state] += count
 		}
@@ -89,19 +91,19 @@ func (r *router) readStatus(tx *rib.ReadTx) api.RouterStatus {
 	}
 	best := statistics.BestCounts
 	fresh := status.View.State == viewFresh
-	status.Routes.Received = summarizeReceived(received, fresh)
-	status.Routes.Best = api.BestCounts{Unsigned: best[model.RouteUnsigned], Local: best[model.RouteLocal]}
-	status.Routes.Best.Valid, status.Routes.Best.Stale = splitValid(&best, fresh)
+	status.Routes.Received = summarizeReceived(received, retiredCount, fresh)
+	status.Routes.Best = api.BestCounts{Retired: retired.BestCount, Unsigned: best[model.RouteUnsigned], Local: best[model.RouteLocal]}
+	status.Routes.Best.Valid, status.Routes.Best.Stale = splitValid(&best, retired.BestCount, fresh)
 	return status
 }
 
-func (p *peer) readStatus(tx *rib.ReadTx, fresh bool) api.Peer {
+func (p *peer) readStatus(tx *rib.ReadTx, retiredCount int, fresh bool) api.Peer {
 	history := p.sessions.Load()
 	status := api.Peer{
 		Name: p.config.Name, Address: p.config.Address, ASN: p.config.ASN, Role: p.config.Role, State: "idle",
 		BGPsec: history.link.receivesBGPsec(), EstablishedCount: history.establishedCount,
 		UpdatesReceived: p.receiver.GetUpdateCount(), PrefixesSent: history.sentCount,
-		Received: summarizeReceived(tx.GetCounts(p.receiver.Source()).States, fresh),
+		Received: summarizeReceived(tx.GetCounts(p.receiver.Source()).States, retiredCount, fresh),
 	}
 	if history.link != nil {
 		sending := history.link.sender.GetStatus(tx)
@@ -120,8 +122,9 @@ func (r *router) listPeers() []api.Peer {
 	fresh := r.getViewStatus().State == viewFresh
 	r.table.Read(func(tx *rib.ReadTx) {
 		configured = r.peers.listPeers()
+		retired := tx.CountRetiredRoutes()
 		for _, p := range configured {
-			peers = append(peers, p.readStatus(tx, fresh))
+			peers = append(peers, p.readStatus(tx, retired.BySource[p.receiver.Source()], fresh))
 		}
 	})
 	for index, p := range configured {

@@ -35,7 +35,6 @@ type viewApplier struct {
 	onApplied func(*view.View)
 
 	snapshot, appliedSnapshot atomic.Pointer[validationSnapshot]
-	retainedKeys              retainedKeys
 	revalidations             revalidationQueue
 	delayed                   delayedRevalidations
 	// isRecordedFresh is what the transition log last said of the view.
@@ -46,10 +45,9 @@ type viewApplier struct {
 }
 
 func (a *viewApplier) initialize() {
-	a.retainedKeys = retainedKeys{cycle: a.cycle, deadlines: map[model.KeyID]time.Duration{}}
 	a.revalidations.changed = make(chan struct{}, 1)
 	a.delayed.queues = map[*ingress.Receiver]*revalidationQueue{}
-	a.snapshot.Store(&validationSnapshot{cycle: a.cycle, origins: a.client.GetOrigins(), retainedKeys: &a.retainedKeys})
+	a.snapshot.Store(&validationSnapshot{cycle: a.cycle, origins: a.client.GetOrigins()})
 	a.appliedSnapshot.Store(a.getSnapshot())
 	a.revalidatedOrigins.Store(a.getSnapshot().origins)
 }
@@ -71,11 +69,10 @@ func (a *viewApplier) followViews(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-a.client.Changed():
-		case <-time.After(a.retainedKeys.computeDelay(clock.Now())):
+		case <-time.After(a.getSnapshot().computeRetirementDelay(clock.Now())):
 		}
-		a.expireRetainedKeys()
 		next, origins := a.client.GetState()
-		if current := a.getSnapshot(); next != current.view || origins != current.origins {
+		if current := a.getSnapshot(); next != current.view || origins != current.origins || current.computeRetirementDelay(clock.Now()) <= 0 {
 			a.applyView(ctx, next, origins)
 		}
 	}
@@ -101,15 +98,15 @@ func (a *viewApplier) waitForOrigins(deadline time.Time) {
 // The view's age is not renewed until the revocation has been applied.
 func (a *viewApplier) applyView(ctx context.Context, next *view.View, origins *view.Origins) {
 	previous := a.getSnapshot()
-	current, added, removed := previous.deriveNext(next, origins, a.logger)
-	if a.usesAnyKey(removed) {
-		if extended := previous.addKeys(current, added); extended != nil {
-			a.switchSnapshot(extended, added, nil)
-			added = nil
+	current, changes := previous.deriveNext(next, origins, view.ReadClocks(), a.logger)
+	if a.usesAnyKey(slices.Concat(changes.removed, changes.retired)) {
+		if extended := previous.addKeys(current, changes.added); extended != nil {
+			a.switchSnapshot(extended, keyChanges{added: changes.added})
+			changes.added = nil
 		}
 		a.waitForReceivedInput(ctx)
 	}
-	a.switchSnapshot(current, added, removed)
+	a.switchSnapshot(current, changes)
 }
 
 // waitForReceivedInput returns when the signed routes received so far are in the table, or after a timeout.
@@ -127,39 +124,43 @@ func (a *viewApplier) waitForReceivedInput(ctx context.Context) {
 
 // switchSnapshot queues the revalidation of the routes that the switch affects. From the switch on no route is
 // accepted under a removed key; the stored ones are invalidated in the transactions that follow.
-func (a *viewApplier) switchSnapshot(current *validationSnapshot, added, removed []model.KeyID) {
-	work := &revalidation{current: current, ownASN: a.signing.asn, added: added}
-	if len(added) > 0 {
-		work.resumeExpiry = a.ingress.SuspendPredecessorExpiry()
-	}
+func (a *viewApplier) switchSnapshot(current *validationSnapshot, changes keyChanges) {
+	work := &revalidation{current: current, ownASN: a.signing.asn, added: changes.added, removed: changes.removed}
 	previous := a.getSnapshot()
-	expired := a.retainedKeys.takeExpiredKeys(current.view, clock.Now())
-	retained := a.retainedKeys.addKeys(previous.view, current.view, removed, view.ReadClocks())
+	leftView := slices.Concat(slices.DeleteFunc(slices.Clone(changes.removed), previous.isRetired), changes.retired)
 	logKeyChange := func() {}
-	a.ingress.WithdrawKeys(slices.Concat(removed, expired), retained, func(tx *rib.Tx) {
+	a.ingress.WithdrawKeys(changes.removed, func(tx *rib.Tx) {
 		a.recordStaleness(tx)
 		a.snapshot.Store(current)
+		// A removed key keeps its label until its routes are invalid.
+		tx.SetRetiredKeys(joinRetiredKeys(previous, current))
 		isFresh := current.getFreshTime() > 0
 		a.isRecordedFresh.Store(isFresh)
-		if current.view != previous.view || len(added) > 0 {
-			a.recorder.RecordEvent(tx, transition.KindView, current.getViewEvent(isFresh, added, removed))
+		if current.view != previous.view || len(changes.added) > 0 {
+			a.recorder.RecordEvent(tx, transition.KindView, current.getViewEvent(isFresh, changes.added, leftView))
 		}
 		logKeyChange = a.signing.selectKey(tx, current.view)
 	})
 	logKeyChange()
-	work.removed = slices.Concat(removed, expired, listNoLongerRetired(previous.view, current.view))
-	a.ingress.DropPredecessors(slices.DeleteFunc(slices.Clone(work.removed), func(id model.KeyID) bool {
+	if len(changes.added)+len(changes.removed) > 0 && len(previous.retired) > 0 {
+		a.table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) { tx.SetRetiredKeys(joinRetiredKeys(current)) })
+	}
+	a.ingress.DropPredecessors(slices.DeleteFunc(slices.Clone(changes.removed), func(id model.KeyID) bool {
 		_, isWithdrawn := current.FindKey(id)
-		return retained[id] || !isWithdrawn
+		return !isWithdrawn
 	}))
+	a.publishLabelChanges(transition.CauseKeyRemoved, changes.retired, model.RouteValid)
+	restored := slices.DeleteFunc(slices.Clone(changes.added), func(id model.KeyID) bool { return !previous.isRetired(id) })
+	a.publishLabelChanges(transition.CauseKeyAdded, restored, model.RouteRetired)
 	a.appliedSnapshot.Store(current)
 	notify.Send(a.signals.monitor)
 	notify.Send(a.signals.fallback)
 
-	if absent := slices.DeleteFunc(slices.Clone(removed), func(id model.KeyID) bool { return current.keys[id] != nil }); len(absent) > 0 {
+	absent := slices.DeleteFunc(slices.Clone(changes.removed), func(id model.KeyID) bool { return current.keys[id] != nil })
+	if len(absent)+len(changes.retired) > 0 {
 		a.table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) {
-			a.egress.ReleaseResigns(tx, slices.DeleteFunc(slices.Clone(absent), func(id model.KeyID) bool { return retained[id] }))
-			a.egress.ForgetKeys(tx, absent)
+			a.egress.ReleaseResigns(tx, absent)
+			a.egress.ForgetKeys(tx, slices.Concat(absent, changes.retired))
 		})
 	}
 	a.egress.UpdateOrigins()
@@ -168,13 +169,16 @@ func (a *viewApplier) switchSnapshot(current *validationSnapshot, added, removed
 	notify.Send(a.signals.session)
 }
 
-// expireRetainedKeys ends the use of the routes under retired keys for which P4 leaves no more time.
-func (a *viewApplier) expireRetainedKeys() {
-	if expired := a.retainedKeys.takeExpiredKeys(a.getSnapshot().view, clock.Now()); len(expired) > 0 {
-		a.ingress.WithdrawKeys(expired, nil, func(*rib.Tx) {})
-		a.ingress.DropPredecessors(expired)
-		notify.Send(a.signals.fallback)
+// publishLabelChanges tells the transition log and the peers of the routes under ids, whose label was previous.
+func (a *viewApplier) publishLabelChanges(cause transition.Cause, ids []model.KeyID, previous model.RouteState) {
+	if len(ids) == 0 {
+		return
 	}
+	var scope rib.Scope
+	a.table.Read(func(tx *rib.ReadTx) { scope = tx.GetKeyScope(ids...) })
+	keys := rib.NewKeySet(ids)
+	a.table.Sweep(cause, scope, func(tx *rib.Tx, index rib.Index) { a.recorder.RecordLabelChanges(tx, index, keys, previous) })
+	a.egress.QueueRelabeledRoutes(ids)
 }
 
 func (a *viewApplier) usesAnyKey(keys []model.KeyID) (isUsed bool) {

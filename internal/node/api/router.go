@@ -65,17 +65,19 @@ type RouteSummary struct {
 type BestCounts struct {
 	Valid    int `json:"valid"`
 	Stale    int `json:"stale"`
+	Retired  int `json:"retired"`
 	Unsigned int `json:"unsigned"`
 	Local    int `json:"local"`
 }
 
 // Sum returns the number of reachable prefixes.
-func (c BestCounts) Sum() int { return c.Valid + c.Stale + c.Unsigned + c.Local }
+func (c BestCounts) Sum() int { return c.Valid + c.Stale + c.Retired + c.Unsigned + c.Local }
 
 // ReceivedCounts counts routes in Adj-RIB-In.
 type ReceivedCounts struct {
 	Valid    int `json:"valid"`
 	Stale    int `json:"stale"`
+	Retired  int `json:"retired"`
 	Unsigned int `json:"unsigned"`
 	Pending  int `json:"pending"`
 	// Invalid includes routes with an invalid origin; Filtered counts those that import policy rejects.

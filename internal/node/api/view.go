@@ -16,7 +16,7 @@ type ViewStatus struct {
 	Digest string `json:"digest,omitempty"`
 	// ROASources describes the [[roa_source]] sessions. ROACount does not include their payloads.
 	ROASources []CacheStatus `json:"roa_sources,omitempty"`
-	// Fallbacks lists what the router has asked its peers to send unsigned.
+	// Fallbacks lists the peers whose routes the router takes unsigned.
 	Fallbacks []Fallback `json:"fallbacks,omitempty"`
 }
 
@@ -31,19 +31,14 @@ type CacheStatus struct {
 	ROACount int  `json:"roa_count,omitempty"`
 }
 
-// Values of Fallback.Reason.
-const (
-	FallbackKeyUnavailable = "key_unavailable"  // the router cannot get a view that decides on the key
-	FallbackDrainStalled   = "drain_stalled"    // the peer does not replace its routes under a retiring key
-	FallbackKeyRetired     = "key_retired"      // the peer still supplies routes under a key that a scheduled rollover revoked
-	FallbackPeerKeyRevoked = "peer_key_revoked" // the peer signs with a key of its own that the view does not hold
-)
+// FallbackKeyUnavailable is the Fallback.Reason of a router whose stale view lacks the key.
+const FallbackKeyUnavailable = "key_unavailable"
 
-// Fallback says that a router needs a peer's routes under Key without signatures.
+// Fallback says that a router takes a peer's routes without signatures. Key is the unknown key that has caused that.
 type Fallback struct {
 	Peer   string      `json:"peer"`
 	Key    model.KeyID `json:"key"`
 	Reason string      `json:"reason"`
-	// WholeSession means that the peer cannot be asked per key, so all of its routes are unsigned.
+	// WholeSession means that all routes of the peer are unsigned. Only a router of release 0.3 can report false.
 	WholeSession bool `json:"whole_session,omitempty"`
 }

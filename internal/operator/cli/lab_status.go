@@ -40,7 +40,8 @@ func printLabStatus(command *cobra.Command, status lab.Status) error {
 			return
 		}
 		best := status.Best
-		output.addLine("Best routes: %d valid, %d stale, %d unsigned, %d local.\n", best.Valid, best.Stale, best.Unsigned, best.Local)
+		output.addLine("Best routes: %d valid, %d stale, %d retired, %d unsigned, %d local.\n",
+			best.Valid, best.Stale, best.Retired, best.Unsigned, best.Local)
 		addUsageRow := func(name string, usage lab.Usage) {
 			output.addRow(name, usage.ProcessCount, usage.ThreadCount, lab.FormatBytes(usage.RSSBytes),
 				fmt.Sprintf("%.1f s", usage.CPUSeconds))

@@ -53,7 +53,7 @@ func listPeers(command *cobra.Command, router *fleet.Endpoint, _ []string) error
 				state += ",draining"
 			}
 			output.addRow(peer.Name, peer.ASN, peer.Role, state, formatRelativeTime(peer.EstablishedAt),
-				formatYesNo(peer.BGPsec), formatYesNo(peer.Packed), received.Valid+received.Stale,
+				formatYesNo(peer.BGPsec), formatYesNo(peer.Packed), received.Valid+received.Stale+received.Retired,
 				received.Unsigned, received.Pending, received.Invalid, received.Filtered, peer.AdvertisedCount, cmp.Or(peer.LastError, emptyCell))
 		}
 		for _, peer := range peers {

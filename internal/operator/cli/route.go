@@ -118,6 +118,7 @@ func showRouteSummary(command *cobra.Command, router *fleet.Endpoint, _ []string
 		output.addRow("STATE", "BEST", "RECEIVED")
 		output.addRow("valid", summary.Best.Valid, summary.Received.Valid)
 		output.addRow("stale", summary.Best.Stale, summary.Received.Stale)
+		output.addRow("retired", summary.Best.Retired, summary.Received.Retired)
 		output.addRow("unsigned", summary.Best.Unsigned, summary.Received.Unsigned)
 		output.addRow("pending", emptyCell, summary.Received.Pending)
 		output.addRow("invalid", emptyCell, summary.Received.Invalid)

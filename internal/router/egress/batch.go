@@ -324,7 +324,7 @@ func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, 
 	added.routeCount = 0
 	b.export.Apply(decision, &added.Attributes, routes.family, &added.outgoing)
 	added.canBeSigned = s.canBeSigned(routes.runKey)
-	added.isSigned = added.canBeSigned && b.hasSignedForm(added) && !s.isInFallback(tx, routes.path, b.key)
+	added.isSigned = added.canBeSigned && b.hasSignedForm(added) && !s.isStripped(tx, routes.path)
 	if added.isSigned && routes.format != formatBGPsec {
 		outgoing := &added.outgoing
 		added.template, added.isSigned = packed.AppendTemplate(added.template[:0], s.session.Encoding, &outgoing.Attributes,

@@ -72,9 +72,12 @@ func (p *Pipeline) ReleaseResigns(tx *rib.Tx, revoked []model.KeyID) {
 	hasSentKey := func(sender *Sender) bool {
 		return slices.ContainsFunc(revoked, func(id model.KeyID) bool { return sender.sentKeys[id] })
 	}
-	if !slices.ContainsFunc(p.senders, hasSentKey) {
-		return
+	if slices.ContainsFunc(p.senders, hasSentKey) {
+		p.endResignDelays(tx)
 	}
+}
+
+func (p *Pipeline) endResignDelays(tx *rib.Tx) {
 	p.pauseTimer, p.resignsReleasedAt = nil, tx.Now()
 	clear(p.postponement.keys)
 	for _, sender := range p.senders {
@@ -82,7 +85,7 @@ func (p *Pipeline) ReleaseResigns(tx *rib.Tx, revoked []model.KeyID) {
 	}
 }
 
-// mayDelayResigns is false for Options.MaxResignDelay after ReleaseResigns, since further re-signs follow a revocation.
+// mayDelayResigns is false for Options.MaxResignDelay after endResignDelays, since further re-signs follow a revocation or a first key.
 func (p *Pipeline) mayDelayResigns(tx *rib.Tx) bool {
 	return tx.Now().Sub(p.resignsReleasedAt) >= p.options.MaxResignDelay
 }

@@ -207,6 +207,12 @@ func (q *outputQueue) releasePostponed() {
 	q.postponed = rib.Set{}
 }
 
+// releaseWithheld queues the withheld prefixes, whose routes may have become sendable.
+func (q *outputQueue) releaseWithheld() {
+	q.addBulkChanges(&q.withheld)
+	q.withheld = rib.Set{}
+}
+
 // beginComparison follows a change of the export policy. Until finishComparison has named a prefix below limit,
 // it counts as changed when it is dequeued.
 func (q *outputQueue) beginComparison(limit rib.Index) { q.uncompared.AddBelow(limit) }

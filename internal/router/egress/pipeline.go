@@ -153,16 +153,17 @@ func (p *Pipeline) logChanges(tx *rib.Tx, changes []rib.BestChange) (remaining [
 func (p *Pipeline) SetSigningKey(tx *rib.Tx, key *SigningKey) {
 	previous := p.key
 	p.key = key
+	isAffected := func(sender *Sender) bool { return sender.isSigning() && sender.queue.advertised.Len() > 0 }
+	if (key == nil || previous == nil) && slices.ContainsFunc(p.senders, isAffected) {
+		// Going unsigned can precede a revocation, and a peer can reject unsigned routes, so neither change is paused or postponed.
+		p.endResignDelays(tx)
+	}
 	for _, sender := range p.senders {
 		if !sender.isSigning() {
 			continue
 		}
-		if key == nil || previous == nil {
-			// Going unsigned can precede a revocation, and a peer can reject unsigned routes, so neither change is paused or postponed.
-			sender.queue.resignAdvertised(laneEmergency)
-		} else {
-			sender.queue.resignAdvertised(laneResigns)
-		}
+		sender.queue.resignAdvertised(laneResigns)
+		sender.queue.releaseWithheld()
 		if previous != nil && sender.sentKeys[p.getKeyID(previous)] {
 			sender.queue.resignAdvertised(laneRetiredKey)
 			sender.retiredSKIs = append(sender.retiredSKIs, previous.SKI)

@@ -50,8 +50,7 @@ type Sender struct {
 	isStarted, isTableComplete, hasSentEndOfRIB bool
 	// isBulkBlocked means that the last bulk dequeue found only unwritten prefixes.
 	isBulkBlocked bool
-	// unsignedKeys, signedKeys and allowedKeys are those of SetUnsignedKeys, SetSignedKeys and SetAllowedKeys.
-	unsignedKeys, signedKeys, allowedKeys, sentKeys rib.KeySet
+	sentKeys      rib.KeySet
 	// withheldKeys are those of SetWithheldKeys.
 	withheldKeys rib.KeySet
 	retiredSKIs  []model.SKI

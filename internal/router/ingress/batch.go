@@ -46,16 +46,12 @@ type receivedPath struct {
 	acceptedTransitive []byte
 	// rekeyedCount is the number of most recent hops that include all whose SKI a compact re-sign changed.
 	rekeyedCount uint8
-	// downgradedKey is the withdrawn key of an ignored hop.
-	downgradedKey *Key
-	// keys has one element per hop: downgradedKey for an ignored one, and otherwise nil where the key is not in the view.
+	// keys has one element per hop, which is nil where the Validator lacks the key.
 	keys                           []*Key
 	hasUnknownKey, hasWithdrawnKey bool
 	// isResolved means that keys is set. lastAccepted starts the list of the path's elements of batch.acceptedPaths.
 	isResolved   bool
 	lastAccepted int32
-	// awaitsUnsigned is set at the commit. See rib.Announcement.
-	awaitsUnsigned bool
 }
 
 // acceptedPath is a receivedPath after one decision of the import policy.
@@ -83,7 +79,7 @@ type entry struct {
 	position   uint8
 	hasIndex   bool
 	isDeferred bool
-	// If needsVerification is set, the signatures of the unverifiedCount most recent hops that are verifiable decide the state.
+	// If needsVerification is set, the signatures of the unverifiedCount most recent hops decide the state.
 	needsVerification          bool
 	unverifiedCount, hintCount uint8
 	state                      model.RouteState
@@ -166,7 +162,6 @@ func (b *batch) free() {
 func (b *batch) finishPath() int32 {
 	last := len(b.paths) - 1
 	added := &b.paths[last]
-	b.receiver.updateDowngradedFlag(added)
 	if last > 0 {
 		previous := &b.paths[last-1]
 		if bytes.Equal(previous.ASPath, added.ASPath) && previous.Header == added.Header && slices.Equal(previous.Hops, added.Hops) &&
@@ -351,8 +346,7 @@ func (b *batch) compareWithTable() (deferredCount int) {
 		b.findIndexes(tx)
 		for position := range b.entries {
 			entry := &b.entries[position]
-			if entry.needsVerification && entry.hasIndex && entry.item == noPosition && !r.pipeline.isReplacingKey.Load() &&
-				b.paths[entry.path].CountIgnoredHops() == 0 {
+			if entry.needsVerification && entry.hasIndex && entry.item == noPosition && !r.pipeline.isReplacingKey.Load() {
 				verifiedCount, isResign := tx.CompareWithValid(r.source, entry.index, &b.paths[entry.path].Attributes,
 					b.getSignedPath(entry).Signatures)
 				entry.unverifiedCount -= uint8(verifiedCount)

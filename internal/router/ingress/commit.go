@@ -10,11 +10,11 @@ import (
 // committer stores the entries of a batch in one transaction.
 type committer struct {
 	*batch
-	tx                               *rib.Tx
-	lastIndex                        rib.Index
-	resignCount, resignSegmentCount  uint64
-	mismatched                       map[bgp.Prefix]bool
-	isTableFull, hasAwaitingUnsigned bool
+	tx                              *rib.Tx
+	lastIndex                       rib.Index
+	resignCount, resignSegmentCount uint64
+	mismatched                      map[bgp.Prefix]bool
+	isTableFull                     bool
 }
 
 // commit stores either the deferred entries or the others. Only compact re-signs that match no stored route stay deferred.
@@ -24,7 +24,7 @@ func (b *batch) commit(isDeferred, isBulk bool) {
 	if isBulk {
 		update = r.table.UpdateBulk
 	}
-	var exceedsLimit, mustWait, hasAwaitingUnsigned bool
+	var exceedsLimit, mustWait bool
 	update(b.cause, func(tx *rib.Tx) {
 		r.pipeline.options.BeforeCommit(tx)
 		c := committer{batch: b, tx: tx, lastIndex: rib.Index(r.lastIndex.Load())}
@@ -34,7 +34,6 @@ func (b *batch) commit(isDeferred, isBulk bool) {
 		r.pipeline.resignSegmentCount.Add(c.resignSegmentCount)
 		exceedsLimit = c.isTableFull || r.exceedsPrefixLimit(&tx.ReadTx)
 		mustWait = !isDeferred && len(r.deferred.overtaken) > maxOvertakenCount
-		hasAwaitingUnsigned = c.hasAwaitingUnsigned
 	})
 	if exceedsLimit && b.session != nil {
 		b.session.Close(ErrPrefixLimit)
@@ -44,9 +43,6 @@ func (b *batch) commit(isDeferred, isBulk bool) {
 	}
 	if b.hasPending {
 		r.pipeline.options.OnPending(r)
-	}
-	if hasAwaitingUnsigned {
-		r.pipeline.options.OnAwaitingUnsigned()
 	}
 }
 
@@ -93,9 +89,7 @@ func (c *committer) internPaths() {
 		accepted := &c.acceptedPaths[position]
 		received := &c.paths[accepted.received]
 		accepted.id = c.tx.InternPath(c.receiver.source, &received.Attributes, accepted.getAttributes())
-		hasExpiredKey := c.receiver.hasExpiredKey(received)
-		received.hasWithdrawnKey = hasExpiredKey || received.hasFlaggedKey()
-		received.awaitsUnsigned = (received.hasUnknownKey || received.hasWithdrawnKey) && !hasExpiredKey && c.mayRequestUnsigned(received)
+		received.hasWithdrawnKey = received.hasFlaggedKey()
 	}
 }
 
@@ -119,21 +113,11 @@ func (c *committer) commitAnnouncement(entry *entry) bool {
 	if c.paths[entry.path].hasWithdrawnKey && (route.State.IsUsable() || route.State == model.RoutePending) {
 		route.State = model.RouteInvalid
 	}
-	if route.State == model.RouteInvalid && route.IsRevalidation && c.isInUseUnderRetiredKeys(entry) {
-		route.State = model.RouteUnsigned
-	}
-	if route.State == model.RouteInvalid && c.paths[entry.path].awaitsUnsigned {
-		route.AwaitsUnsigned = true
-		c.hasAwaitingUnsigned = true
-		c.downgradePredecessor(entry)
-	}
 	var outcome rib.Outcome
 	c.lastIndex, outcome = c.tx.Announce(c.receiver.source, &route)
 	entry.isDeferred = false
 	if outcome == rib.OutcomeMismatch {
 		c.markMismatch(entry)
-	} else if outcome == rib.OutcomePredecessorOutdated {
-		c.receiver.scheduleExpiry(c.tx, max(entry.arrivalTime, 0)) // A revalidated invalid route has no arrival time.
 	} else if (outcome == rib.OutcomeResigned || outcome == rib.OutcomeBestResigned) && !route.IsRevalidation {
 		c.resignCount++
 		c.resignSegmentCount += uint64(len(c.paths[entry.path].Hops))
@@ -142,52 +126,6 @@ func (c *committer) commitAnnouncement(entry *entry) bool {
 		c.receiver.pipeline.options.StoreHints(c.tx, c.lastIndex, c.hints[entry.hintOffset:][:entry.unverifiedCount])
 	}
 	return outcome != rib.OutcomeTableFull
-}
-
-// mayRequestUnsigned reports whether every key of the path that is not in the view is a retired one or the peer's own.
-func (c *committer) mayRequestUnsigned(path *receivedPath) bool {
-	validator := c.receiver.pipeline.options.GetValidator()
-	for index := range path.Hops {
-		id := getKeyID(&path.Hops[index])
-		key, _ := validator.FindKey(id)
-		isPeerKey := index == 0 && !c.receiver.source.IsInternal()
-		if key == nil && !isPeerKey && !validator.IsRetired(id) {
-			return false
-		}
-	}
-	return true
-}
-
-// isInUseUnderRetiredKeys reports whether the stored route that entry revalidates is usable, and lacks only retired keys.
-func (c *committer) isInUseUnderRetiredKeys(entry *entry) (hasRetiredKey bool) {
-	index, found := c.tx.FindPrefix(entry.prefix, entry.index)
-	if !found || !c.tx.GetLatest(c.receiver.source, index).State.IsUsable() || c.receiver.hasExpiredKey(&c.paths[entry.path]) {
-		return false
-	}
-	path, validator := &c.paths[entry.path], c.receiver.pipeline.options.GetValidator()
-	for hop := path.CountIgnoredHops(); hop < len(path.Hops); hop++ {
-		id := getKeyID(&path.Hops[hop])
-		if key, _ := validator.FindKey(id); key == nil {
-			if !validator.IsRetired(id) {
-				return false
-			}
-			hasRetiredKey = true
-		}
-	}
-	return hasRetiredKey
-}
-
-// downgradePredecessor visits the entry's prefix ahead of WithdrawKeys, since only an unsigned predecessor stays in use.
-func (c *committer) downgradePredecessor(entry *entry) {
-	keys := c.receiver.pipeline.downgradingKeys
-	if len(keys) == 0 {
-		return
-	}
-	if index, found := c.tx.FindPrefix(entry.prefix, entry.index); found {
-		c.tx.SetCause(transition.CauseKeyRemoved)
-		c.tx.DowngradeDependents(index, keys)
-		c.tx.SetCause(c.cause)
-	}
 }
 
 func (c *committer) commitWithdrawal(entry *entry) {

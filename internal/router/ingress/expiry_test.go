@@ -2,27 +2,32 @@ package ingress
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
-func TestPredecessorOutlastsItsTimeoutOnlyWhileKeysAreAdded(t *testing.T) {
-	const timeout = 10 * time.Millisecond
+func TestOnlyAnOutdatedPredecessorOfARouteUnderANamedKeyExpires(t *testing.T) {
 	f := newFixture(t)
-	prefix := makePrefix(0)
-	f.pipeline.options.PredecessorTimeout = timeout
-	hasExpired := func() (hasExpired bool) {
-		f.table.Update(0, func(tx *rib.Tx) { hasExpired = tx.GetCounts(f.source).States[model.RouteValid] == 0 })
-		return hasExpired
+	changed, resigned := makePrefix(0), makePrefix(1)
+	countValidRoutes := func() (count int) {
+		f.table.Read(func(tx *rib.ReadTx) { count = tx.GetCounts(f.source).States[model.RouteValid] })
+		return count
 	}
-	f.announcePath(t, prefix, signPath(prefix, 0, 0), nil)
-	resumeExpiry := f.pipeline.SuspendPredecessorExpiry()
-	f.announcePath(t, prefix, signPath(prefix, unknownKeyNumber, 0), []byte{0xe0, 200, 1, 0})
-	require.Never(t, hasExpired, 20*timeout, timeout)
-	resumeExpiry()
-	require.Eventually(t, hasExpired, time.Minute, timeout)
+	f.announcePath(t, changed, signPath(changed, 0, 0), nil)
+	f.announcePath(t, resigned, signPath(resigned, 0, 0), nil)
+	changedAt := clock.Now()
+	f.announcePath(t, changed, signPath(changed, unknownKeyNumber, 0), []byte{0xe0, 200, 1, 0})
+	f.announcePath(t, resigned, signPath(resigned, unknownKeyNumber, 0), nil)
+	var keys rib.KeySet
+	f.table.Read(func(tx *rib.ReadTx) { keys = rib.NewKeySet(tx.ListPendingKeys(f.source, 10)) })
+
+	f.ExpirePredecessors(keys, changedAt-1)
+	f.ExpirePredecessors(rib.KeySet{{ASN: 1}: true}, clock.Now())
+	require.Equal(t, 2, countValidRoutes())
+	f.ExpirePredecessors(keys, clock.Now())
+	require.Equal(t, 1, countValidRoutes())
 }

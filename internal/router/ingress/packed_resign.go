@@ -175,7 +175,7 @@ func (b *resignBatch) commitItem(tx *rib.Tx, item *resignItem, resign *rib.Packe
 		b.requests = append(b.requests, packed.Request{Set: item.set, Members: remaining})
 		return
 	}
-	if item.isVerified && !path.hasFlaggedKey() && !r.pipeline.isReplacingKey.Load() && !r.hasDowngradedKeys() {
+	if item.isVerified && !path.hasFlaggedKey() && !r.pipeline.isReplacingKey.Load() {
 		var validCount int
 		validCount, remaining = tx.ResignPacked(r.source, resign)
 		r.pipeline.resignCount.Add(uint64(validCount))

@@ -22,10 +22,8 @@ import (
 
 // Validator is the immutable result of one view and its ROAs.
 type Validator interface {
-	// FindKey returns nil for a key that is not in the view. isWithdrawn means that it was recently.
+	// FindKey returns nil for a key under which no route may be used. isWithdrawn means that it is known to be revoked.
 	FindKey(id model.KeyID) (key *Key, isWithdrawn bool)
-	// IsRetired reports whether the key's revocation was scheduled, and its routes may still be used unsigned.
-	IsRetired(id model.KeyID) bool
 	// ProvesKeyMissing reports whether an unknown key makes a route that arrived at arrivalTime
 	// invalid, and not pending.
 	ProvesKeyMissing(id model.KeyID, arrivalTime time.Duration) bool
@@ -41,15 +39,11 @@ type Options struct {
 	RestartTime time.Duration
 	// RetentionLimit is how long after a peer's failure progress of its table can extend the retention.
 	RetentionLimit time.Duration
-	// PredecessorTimeout is how long a route stays in use after a pending successor has changed more than its signatures.
-	PredecessorTimeout time.Duration
 	// RevalidationTimeout is how long Revalidate waits for one peer.
 	RevalidationTimeout time.Duration
 	GetValidator        func() Validator
 	// OnPending follows each batch that stored pending routes.
 	OnPending func(*Receiver)
-	// OnAwaitingUnsigned follows each batch that stored invalid routes which the peer may be asked to send unsigned.
-	OnAwaitingUnsigned func()
 	// OnEndOfRIB follows each End-of-RIB.
 	OnEndOfRIB func()
 	// BeforeCommit starts each transaction that stores routes.
@@ -67,14 +61,11 @@ type Pipeline struct {
 	updateCount, resignCount, resignSegmentCount, verificationCount atomic.Uint64
 
 	// isReplacingKey means that valid routes may have been verified under another public key with the same SKI.
-	isReplacingKey        atomic.Bool
-	expirySuspensionCount atomic.Int32
-	isStopping            atomic.Bool
+	isReplacingKey atomic.Bool
+	isStopping     atomic.Bool
 
-	// The table's lock guards the remaining fields.
+	// The table's lock guards receivers.
 	receivers map[*rib.Source]*Receiver
-	// downgradingKeys holds the retired keys whose routes WithdrawKeys is visiting.
-	downgradingKeys rib.KeySet
 }
 
 // Counters counts the work of a Pipeline.
@@ -87,13 +78,6 @@ func NewPipeline(options Options) *Pipeline {
 	}
 }
 
-// SuspendPredecessorExpiry keeps outdated predecessors in use until resume is called. It covers the
-// time between the arrival of a key and the revalidation of the routes that were pending on it.
-func (p *Pipeline) SuspendPredecessorExpiry() (resume func()) {
-	p.expirySuspensionCount.Add(1)
-	return func() { p.expirySuspensionCount.Add(-1) }
-}
-
 // BeginStop makes the receivers discard the queued batches of closed sessions, which a stopping router does not need.
 func (p *Pipeline) BeginStop() { p.isStopping.Store(true) }
 
@@ -104,8 +88,7 @@ func (p *Pipeline) GetCounters() Counters {
 
 // WithdrawKeys calls switchValidator, which must make GetValidator return a Validator in which ids
 // are absent or replaced. It returns once no route that was verified under those keys is valid, unless the replacement verifies it too.
-// Routes stay in use as unsigned ones if all of their withdrawn keys are in retained, until a later call lists one only in ids.
-func (p *Pipeline) WithdrawKeys(ids []model.KeyID, retained rib.KeySet, switchValidator func(*rib.Tx)) {
+func (p *Pipeline) WithdrawKeys(ids []model.KeyID, switchValidator func(*rib.Tx)) {
 	var scope rib.Scope
 	var withdrawn []*Key
 	replaced := rib.KeySet{}
@@ -123,17 +106,12 @@ func (p *Pipeline) WithdrawKeys(ids []model.KeyID, retained rib.KeySet, switchVa
 			}
 		}
 		scope = tx.GetKeyScope(ids...)
-		p.downgradingKeys = retained
 	})
 	invalidated := rib.NewKeySet(ids)
-	maps.DeleteFunc(invalidated, func(id model.KeyID, _ bool) bool { return retained[id] || replaced[id] })
+	maps.DeleteFunc(invalidated, func(id model.KeyID, _ bool) bool { return replaced[id] })
 	p.options.Table.Sweep(transition.CauseKeyRemoved, scope, func(tx *rib.Tx, index rib.Index) {
 		tx.InvalidateDependents(index, invalidated)
-		tx.DowngradeDependents(index, retained)
 	})
-	if len(retained) > 0 {
-		p.options.Table.Update(transition.CauseKeyRemoved, func(*rib.Tx) { p.downgradingKeys = nil })
-	}
 	if len(replaced) > 0 {
 		p.options.Table.Sweep(transition.CauseKeyRemoved, scope, func(tx *rib.Tx, index rib.Index) {
 			tx.InvalidateMatchingDependents(index, replaced, func(route rib.Route) bool {
@@ -149,7 +127,7 @@ func (p *Pipeline) WithdrawKeys(ids []model.KeyID, retained rib.KeySet, switchVa
 	}
 }
 
-// DropPredecessors ends the use of the routes that a peer has replaced by one under a key in ids, other than its own.
+// DropPredecessors ends the use of the routes that a peer has replaced by a pending one under a key in ids.
 func (p *Pipeline) DropPredecessors(ids []model.KeyID) {
 	var scope rib.Scope
 	p.options.Table.Read(func(tx *rib.ReadTx) { scope = tx.GetKeyScope(ids...) })

@@ -9,9 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -24,10 +22,6 @@ var ErrPrefixLimit = &bgp.Notification{
 
 // Receiver maintains the routes of one peer. It outlives the peer's sessions.
 type Receiver struct {
-	// extraPredecessorTime is a time.Duration.
-	extraPredecessorTime  atomic.Int64
-	expirySuspensionCount atomic.Int32
-
 	pipeline     *Pipeline
 	table        *rib.Table
 	source       *rib.Source
@@ -39,8 +33,6 @@ type Receiver struct {
 	isRetaining    atomic.Bool
 	awaitsEndOfRIB [bgp.FamilyCount]atomic.Bool
 	importPolicy   atomic.Pointer[policy.Import]
-	downgradedKeys atomic.Pointer[map[model.KeyID]*Key]
-	expiredKeys    atomic.Pointer[rib.KeySet]
 	// lastIndex is the index of the last batch's last prefix. Routers tend to number prefixes in the same order.
 	lastIndex atomic.Uint32
 
@@ -52,11 +44,6 @@ type Receiver struct {
 	sessionStartTime time.Duration
 	retention        retention
 	deferred         deferredBatches
-
-	// The table's lock guards the remaining fields.
-	isExpiryScheduled bool
-	// unscheduledChangeTime is the earliest change time that scheduleExpiry got while isExpiryScheduled.
-	unscheduledChangeTime time.Duration
 }
 
 // AddReceiver returns the receiver of a new peer. It needs SetImport before its first message.
@@ -66,8 +53,6 @@ func (p *Pipeline) AddReceiver(tx *rib.Tx, name string, isInternal bool, logger 
 		malformedLog: rate.Sometimes{First: 3, Interval: time.Minute},
 		deferred:     deferredBatches{tokens: make(chan struct{}, bgp.MaxWindow), updateTokens: make(chan struct{}, maxDeferredBatchCount)},
 	}
-	receiver.expiredKeys.Store(new(rib.KeySet))
-	receiver.downgradedKeys.Store(new(map[model.KeyID]*Key))
 	p.receivers[receiver.source] = receiver
 	return receiver
 }
@@ -79,7 +64,7 @@ func (r *Receiver) Remove() {
 	r.table.RemoveSource(r.source)
 }
 
-// Stop ends the revalidation and the expiry of the peer's routes.
+// Stop ends the revalidation and the retention timer of the peer's routes.
 func (r *Receiver) Stop() {
 	r.runPaused(func() {
 		r.isClosed = true
@@ -185,42 +170,10 @@ func (r *Receiver) WaitForBatches() {
 	}
 }
 
-// SuspendPredecessorExpiry is Pipeline.SuspendPredecessorExpiry for this peer.
-func (r *Receiver) SuspendPredecessorExpiry() (resume func()) {
-	r.expirySuspensionCount.Add(1)
-	return func() { r.expirySuspensionCount.Add(-1) }
-}
-
-// SetExtraPredecessorTime adds to Options.PredecessorTimeout for this peer.
-func (r *Receiver) SetExtraPredecessorTime(extra time.Duration) {
-	r.extraPredecessorTime.Store(int64(extra))
-}
-
-// scheduleExpiry ends the use of outdated predecessors, the oldest of which was replaced at changeTime.
-func (r *Receiver) scheduleExpiry(_ *rib.Tx, changeTime time.Duration) {
-	if r.isExpiryScheduled {
-		r.unscheduledChangeTime = min(r.unscheduledChangeTime, changeTime)
-		return
-	}
-	timeout := r.pipeline.options.PredecessorTimeout
-	r.isExpiryScheduled, r.unscheduledChangeTime = true, rib.NoChangeTime
-	// The minimum delay limits how often the peer's routes are visited.
-	time.AfterFunc(max(changeTime+timeout-clock.Now(), timeout/8), func() {
-		deadline := clock.Now() - timeout - time.Duration(r.extraPredecessorTime.Load())
-		oldestTime := rib.NoChangeTime
-		r.table.SweepSource(transition.CausePendingTimeout, r.source, func(tx *rib.Tx, index rib.Index) {
-			if r.pipeline.expirySuspensionCount.Load() > 0 || r.expirySuspensionCount.Load() > 0 {
-				oldestTime = min(oldestTime, changeTime)
-			} else {
-				oldestTime = min(oldestTime, tx.ExpirePredecessor(r.source, index, deadline))
-			}
-		})
-		r.table.Update(transition.CausePendingTimeout, func(tx *rib.Tx) {
-			oldestTime = min(oldestTime, r.unscheduledChangeTime)
-			r.isExpiryScheduled = false
-			if oldestTime != rib.NoChangeTime {
-				r.scheduleExpiry(tx, oldestTime)
-			}
-		})
+// ExpirePredecessors ends the use of the routes that the peer had changed by deadline, a value of clock.Now,
+// in more than their signatures, and whose successors are pending under one of keys.
+func (r *Receiver) ExpirePredecessors(keys rib.KeySet, deadline time.Duration) {
+	r.table.SweepSource(transition.CausePendingTimeout, r.source, func(tx *rib.Tx, index rib.Index) {
+		tx.ExpirePredecessor(r.source, index, keys, deadline)
 	})
 }

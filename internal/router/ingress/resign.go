@@ -199,7 +199,6 @@ func (b *batch) copyUnchangedSignatures(tx *rib.ReadTx, position int) (base resi
 	changedCount := tx.CompleteSignatures(signatures, len(group.skis), &route)
 	entry.unverifiedCount = uint8(changedCount)
 	isFound = changedCount >= 0 && !route.IsRetained && bgpsec.GetBaseTag(signatures[len(group.skis):]) == resign.baseTag
-	isFound = isFound && !b.receiver.hasDowngradedKeys() && tx.GetHeader(route.Path).Flags&policy.FlagDowngraded == 0
 	return resignBase{route.Path, uint16(resign.group), route.Reason, route.State}, isFound
 }
 

@@ -62,7 +62,6 @@ func (*fixture) FindKey(id model.KeyID) (*Key, bool) {
 	return nil, id.SKI[0] > unknownKeyNumber
 }
 
-func (*fixture) IsRetired(model.KeyID) bool                       { return false }
 func (*fixture) ProvesKeyMissing(model.KeyID, time.Duration) bool { return false }
 func (*fixture) ValidateOrigin(bgp.Prefix, uint32) roa.State      { return roa.NotFound }
 
@@ -72,8 +71,8 @@ func newFixture(t testing.TB) *fixture {
 	t.Cleanup(table.Close)
 	pipeline := NewPipeline(Options{
 		Table: table, ASN: localASN, GetValidator: func() Validator { return f }, OnPending: func(*Receiver) {},
-		Recorder:           &recorder.Recorder{},
-		OnAwaitingUnsigned: func() {}, BeforeCommit: func(*rib.Tx) { f.commitCount++ }, StoreHints: func(*rib.Tx, rib.Index, []p256.Hint) {},
+		Recorder:     &recorder.Recorder{},
+		BeforeCommit: func(*rib.Tx) { f.commitCount++ }, StoreHints: func(*rib.Tx, rib.Index, []p256.Hint) {},
 	})
 	table.Update(0, func(tx *rib.Tx) { f.Receiver = pipeline.AddReceiver(tx, "peer", false, slog.New(slog.DiscardHandler)) })
 	peer := policy.Peer{Neighbor: policy.Neighbor{LocalASN: localASN, ASN: peerASN, Role: policy.RoleCustomer}}

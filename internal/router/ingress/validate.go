@@ -83,10 +83,6 @@ func (p *receivedPath) resolveKeys(validator Validator) {
 	p.hasWithdrawnKey = false
 	p.isResolved = true
 	for index := range p.Hops {
-		if index < p.CountIgnoredHops() {
-			p.keys = append(p.keys, p.downgradedKey)
-			continue
-		}
 		key, isWithdrawn := validator.FindKey(getKeyID(&p.Hops[index]))
 		p.keys = append(p.keys, key)
 		p.hasUnknownKey = p.hasUnknownKey || key == nil
@@ -106,7 +102,7 @@ func (b *batch) classifySigned(entry *entry, validator Validator) {
 		entry.unverifiedCount = uint8(len(path.Hops))
 		return
 	}
-	for index := path.CountIgnoredHops(); index < len(path.keys); index++ {
+	for index := range path.keys {
 		if path.hasWithdrawnKey || path.keys[index] == nil && validator.ProvesKeyMissing(getKeyID(&path.Hops[index]), entry.arrivalTime) {
 			return
 		}

@@ -16,7 +16,7 @@ import (
 type Key struct {
 	points     [][65]byte
 	publicKeys []*p256.PublicKey
-	// A withdrawn key whose points are unknown has only ski. recovered is set by the first correct signature.
+	// A retired key whose points are unknown has only ski. recovered is set by the first correct signature.
 	ski       model.SKI
 	recovered atomic.Pointer[p256.PublicKey]
 	// The table's lock guards isWithdrawn. A batch that was verified before the key left the view finds it set when it commits.
@@ -39,10 +39,14 @@ func NewKey(points [][65]byte) *Key {
 	return key
 }
 
+// NewRecoverableKey returns a key whose point is recovered from the first signature by a key with ski.
+func NewRecoverableKey(ski model.SKI) *Key { return &Key{ski: ski} }
+
 // ExtendKey reports whether the new key k has every point of previous. If so, routes that previous has verified stay valid
 // until k is withdrawn.
 func (k *Key) ExtendKey(previous *Key) bool {
-	if slices.ContainsFunc(previous.points, func(point [65]byte) bool { return !slices.Contains(k.points, point) }) {
+	isMissing := func(point [65]byte) bool { return !slices.Contains(k.points, point) }
+	if len(previous.points) == 0 || slices.ContainsFunc(previous.points, isMissing) {
 		return false
 	}
 	k.extendedKey = previous
@@ -54,6 +58,9 @@ func (k *Key) Points() [][65]byte { return k.points }
 
 // Verify checks one signature under every public key that shares the SKI.
 func (k *Key) Verify(digest [32]byte, signature *p256.Signature) bool {
+	if len(k.publicKeys) == 0 {
+		return recoverPublicKey(k.ski, &p256.VerifyItem{Digest: digest, Signature: *signature}) != nil
+	}
 	return slices.ContainsFunc(k.publicKeys, func(publicKey *p256.PublicKey) bool {
 		items := []p256.VerifyItem{{Key: publicKey, Digest: digest, Signature: *signature}}
 		p256.VerifyBatch(items)
@@ -176,9 +183,6 @@ func (b *batch) verify(isDeferred bool) {
 		entry.state = model.RouteInvalid
 		if v.haveAllPassed(entry.firstCheck, int(entry.unverifiedCount)) {
 			entry.state = model.RouteValid
-			if b.paths[entry.path].CountIgnoredHops() > 0 {
-				entry.state = model.RouteUnsigned
-			}
 		}
 		for hop := 0; entry.item == noPosition && hop < int(entry.unverifiedCount); hop++ {
 			b.hints[int(entry.hintOffset)+hop] = v.items[int(entry.firstCheck)+hop].Hint

@@ -45,9 +45,6 @@ const (
 	FlagFromNonClient
 	// FlagBlackhole marks a route that discards its traffic. Its NextHop is zero.
 	FlagBlackhole
-	// FlagDowngraded marks a route whose most recent signature is ignored, because the sender's key is revoked.
-	// It is set on the received attributes too, and makes the route unsigned.
-	FlagDowngraded
 
 	flagsInternal = FlagFromClient | FlagFromNonClient
 )
@@ -88,14 +85,6 @@ type Header struct {
 	Origin     uint8
 }
 
-// CountIgnoredHops returns the number of most recent hops whose signatures and keys do not count.
-func (h *Header) CountIgnoredHops() int {
-	if h.Flags&FlagDowngraded != 0 {
-		return 1
-	}
-	return 0
-}
-
 // Attributes is everything about a route but its prefix and signatures.
 // A signed route has Hops and no ASPath.
 type Attributes struct {
@@ -104,7 +93,7 @@ type Attributes struct {
 	ASPath      []byte
 	Transitive  []byte
 	ClusterList []byte
-	// IsUnsigned is set for an export if the route's state is unsigned. A route under a retired key still has Hops.
+	// IsUnsigned is set for an export that counts as unsigned. A best external route over iBGP still has Hops.
 	IsUnsigned bool
 }
 
@@ -120,7 +109,7 @@ func NewDefaultAttributes() Attributes {
 
 // IsSigned reports whether the route is path-valid whenever it is usable.
 func (a *Attributes) IsSigned() bool {
-	return len(a.Hops) > 0 && a.Flags&FlagDowngraded == 0 || a.Flags&FlagSignedOrigin != 0 && !communityUnsignedOrigin.isIn(a.Transitive)
+	return len(a.Hops) > 0 || a.Flags&FlagSignedOrigin != 0 && !communityUnsignedOrigin.isIn(a.Transitive)
 }
 
 // DerivePathFields sets NeighborASN and PathLength from the path. NeighborASN is ownASN for an

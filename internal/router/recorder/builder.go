@@ -48,7 +48,7 @@ func (b *builder) addBest(tx *rib.ReadTx, index rib.Index, previousState model.R
 	}
 	route := tx.GetBest(index)
 	body := transition.Route{
-		Prefix: prefix.Netip(), PreviousState: previousState, State: route.State, Cause: cause,
+		Prefix: prefix.Netip(), PreviousState: previousState, State: tx.GetLabel(route), Cause: cause,
 		WasUsable: previousState != model.RouteAbsent, Usable: route.IsBest,
 	}
 	if route.IsBest {

@@ -50,7 +50,7 @@ func (b *builder) addPrefix(tx *rib.ReadTx, index rib.Index, includesAllRoutes b
 	if isSampled := b.isSampled(prefix); isSampled || includesAllRoutes {
 		for route := range tx.Routes(index) {
 			b.addRoute(tx, transition.KindRoute, route, isSampled, transition.Route{
-				Prefix: prefix.Netip(), Peer: route.Source.Name(), State: route.State, Cause: transition.CauseDump,
+				Prefix: prefix.Netip(), Peer: route.Source.Name(), State: tx.GetLabel(route), Cause: transition.CauseDump,
 				Usable: route.State.IsUsable(), Retained: route.IsRetained,
 			})
 		}

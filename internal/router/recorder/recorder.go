@@ -81,6 +81,24 @@ func (r *Recorder) RecordDiscard(tx *rib.Tx, prefix bgp.Prefix, peer string) {
 // OnRouteChange implements rib.Observer.
 func (r *Recorder) OnRouteChange(tx *rib.Tx, change rib.Change) {
 	prefix := tx.GetPrefix(change.Index)
+	change.Previous.State, change.Current.State = tx.GetLabel(change.Previous), tx.GetLabel(change.Current)
+	r.recordChange(tx, prefix, change)
+}
+
+// RecordLabelChanges records that the valid routes to a prefix under one of keys had the label previous, if they have another now.
+func (r *Recorder) RecordLabelChanges(tx *rib.Tx, index rib.Index, keys rib.KeySet, previous model.RouteState) {
+	for route := range tx.Routes(index) {
+		label := tx.GetLabel(route)
+		if r.encoder != nil && route.State == model.RouteValid && label != previous && tx.DependsOn(route.Path, keys) {
+			change := rib.Change{Source: route.Source, Index: index, Previous: route, Current: route, WasUsable: true, Usable: true}
+			change.Previous.State, change.Current.State = previous, label
+			r.recordChange(tx, tx.GetPrefix(index), change)
+		}
+	}
+}
+
+// recordChange takes a change whose states are labels.
+func (r *Recorder) recordChange(tx *rib.Tx, prefix bgp.Prefix, change rib.Change) {
 	isSampled := r.isSampled(prefix)
 	switch {
 	case isSampled:

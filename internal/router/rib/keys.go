@@ -9,7 +9,7 @@ import (
 // KeyUsage counts the stored routes that have a hop signed with a key.
 type KeyUsage struct {
 	// RouteCount includes the routes in every state.
-	RouteCount, UsableCount, PendingCount, InvalidCount int32
+	RouteCount, UsableCount, PendingCount int32
 	// StoreCount rises whenever such a route is stored as usable. It is monotonic while the key is pinned.
 	StoreCount uint64
 }
@@ -19,8 +19,6 @@ func (u *KeyUsage) addRoute(state model.RouteState, delta int32) {
 	switch {
 	case state == model.RoutePending:
 		u.PendingCount += delta
-	case state == model.RouteInvalid:
-		u.InvalidCount += delta
 	case state.IsUsable():
 		u.UsableCount += delta
 		u.StoreCount += uint64(max(delta, 0))
@@ -29,7 +27,8 @@ func (u *KeyUsage) addRoute(state model.RouteState, delta int32) {
 
 type keyValue struct {
 	KeyUsage
-	scope Scope
+	scope     Scope
+	isRetired bool
 }
 
 // sourceKeyID is a key as the routes of one source use it. Hops refer to these, so counting by
@@ -48,8 +47,14 @@ type sourceKeyValue struct {
 func (t *Tx) acquireSourceKey(source *Source, id model.KeyID) uint32 {
 	offset, isNew := t.sourceKeys.acquire(&sourceKeyID{id, uint32(source.number)})
 	if isNew {
-		t.sourceKeys.getEntry(offset).value.key, _ = t.keys.acquire(&id)
+		t.sourceKeys.getEntry(offset).value.key = t.acquireKey(id)
 	}
+	return offset
+}
+
+func (t *Tx) acquireKey(id model.KeyID) uint32 {
+	offset, _ := t.keys.acquire(&id)
+	t.keys.getEntry(offset).value.isRetired = t.retiredKeys[id]
 	return offset
 }
 
@@ -61,24 +66,19 @@ func (t *Tx) releaseSourceKey(offset uint32) {
 }
 
 // countKeys adds delta routes to the usage of the keys of a path. Added ones extend the scope of those keys to index.
-func (t *Tx) countKeys(index Index, path PathID, routeState model.RouteState, delta int32) {
-	ignoredCount := 0
-	if routeState.IsUsable() && routeState != model.RouteValid {
-		ignoredCount = t.countIgnoredHops(path)
-	}
-	for position, hop := range t.getRecord(path).getHops() {
-		state := routeState
-		if position < ignoredCount {
-			state = model.RouteFiltered // The route does not rely on this key.
-		}
+func (t *Tx) countKeys(index Index, path PathID, state model.RouteState, delta int32) {
+	for _, hop := range t.getRecord(path).getHops() {
 		sourceKey := &t.sourceKeys.getEntry(hop.getSourceKey()).value
 		sourceKey.addRoute(state, delta)
-		if state == model.RoutePending || state == model.RouteInvalid {
-			t.updateRejectedKeys(hop.getSourceKey())
+		if state == model.RoutePending {
+			t.updatePendingKeys(hop.getSourceKey())
 		}
 		entry := t.keys.getEntry(sourceKey.key)
 		key := &entry.value
 		key.addRoute(state, delta)
+		if key.isRetired && state.IsUsable() {
+			t.retiredHopCount += int(delta)
+		}
 		if delta > 0 {
 			key.scope.add(index)
 		} else if key.RouteCount == 0 {
@@ -104,7 +104,7 @@ func (t *Tx) extendKeyScopes(path PathID, scope *Scope) {
 func (t *Tx) WatchDrainedKeys(signal chan<- struct{}) { t.keyDrained = signal }
 
 // PinKey keeps a key's usage until a matching UnpinKey, even if no route depends on the key.
-func (t *Tx) PinKey(id model.KeyID) { t.keys.acquire(&id) }
+func (t *Tx) PinKey(id model.KeyID) { t.acquireKey(id) }
 
 // UnpinKey undoes PinKey.
 func (t *Tx) UnpinKey(id model.KeyID) {
@@ -128,9 +128,9 @@ func (t *ReadTx) GetSourceKeyUsage(source *Source, id model.KeyID) KeyUsage {
 	return KeyUsage{}
 }
 
-// ListRejectedKeys returns up to limit of the keys on which a pending or invalid route of source depends.
-func (t *ReadTx) ListRejectedKeys(source *Source, limit int) (ids []model.KeyID) {
-	for offset := range source.rejectedKeys {
+// ListPendingKeys returns up to limit of the keys on which a pending route of source depends.
+func (t *ReadTx) ListPendingKeys(source *Source, limit int) (ids []model.KeyID) {
+	for offset := range source.pendingKeys {
 		if len(ids) == limit {
 			break
 		}
@@ -139,18 +139,18 @@ func (t *ReadTx) ListRejectedKeys(source *Source, limit int) (ids []model.KeyID)
 	return ids
 }
 
-func (t *Tx) updateRejectedKeys(offset uint32) {
+func (t *Tx) updatePendingKeys(offset uint32) {
 	entry := t.sourceKeys.getEntry(offset)
-	count := entry.value.PendingCount + entry.value.InvalidCount
+	count := entry.value.PendingCount
 	switch source := t.sources[entry.id.source]; {
-	case count == 0 && len(source.rejectedKeys) == 1:
-		source.rejectedKeys = nil // An emptied map would keep its memory.
+	case count == 0 && len(source.pendingKeys) == 1:
+		source.pendingKeys = nil // An emptied map would keep its memory.
 	case count == 0:
-		delete(source.rejectedKeys, offset)
-	case source.rejectedKeys == nil:
-		source.rejectedKeys = map[uint32]struct{}{offset: {}}
+		delete(source.pendingKeys, offset)
+	case source.pendingKeys == nil:
+		source.pendingKeys = map[uint32]struct{}{offset: {}}
 	case count == 1:
-		source.rejectedKeys[offset] = struct{}{}
+		source.pendingKeys[offset] = struct{}{}
 	}
 }
 
@@ -199,19 +199,4 @@ func NewKeySet(ids []model.KeyID) KeySet {
 // DependsOn reports whether a hop of the path is signed with one of keys.
 func (t *ReadTx) DependsOn(path PathID, keys KeySet) bool {
 	return len(keys) > 0 && slices.ContainsFunc(t.getRecord(path).getHops(), func(hop storedHop) bool { return keys[*t.getHopKey(hop)] })
-}
-
-// ReliesOn is DependsOn without the hop that policy.FlagDowngraded ignores.
-func (t *ReadTx) ReliesOn(path PathID, keys KeySet) bool {
-	return t.DependsOn(path, keys) &&
-		slices.ContainsFunc(t.getRecord(path).getHops()[t.countIgnoredHops(path):], func(hop storedHop) bool { return keys[*t.getHopKey(hop)] })
-}
-
-func (t *ReadTx) countIgnoredHops(path PathID) int {
-	return t.getHeaderID(t.getRecord(path)).received.CountIgnoredHops()
-}
-
-// DependsOnlyOn reports whether every hop of the path is signed with one of keys.
-func (t *ReadTx) DependsOnlyOn(path PathID, keys KeySet) bool {
-	return !slices.ContainsFunc(t.getRecord(path).getHops(), func(hop storedHop) bool { return !keys[*t.getHopKey(hop)] })
 }

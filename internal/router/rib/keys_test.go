@@ -8,7 +8,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 )
 
-func TestRejectedKeysFollowTheSourcesPendingAndInvalidRoutes(t *testing.T) {
+func TestPendingKeysFollowTheSourcesPendingRoutes(t *testing.T) {
 	_, tx, _ := newTestTable(t)
 	source, other := tx.AddSource("peer", false), tx.AddSource("other", false)
 	announceRoute := func(source *Source, number byte, state model.RouteState) {
@@ -17,12 +17,10 @@ func TestRejectedKeysFollowTheSourcesPendingAndInvalidRoutes(t *testing.T) {
 	announceRoute(source, 1, model.RoutePending)
 	announceRoute(source, 2, model.RoutePending)
 	announceRoute(other, 3, model.RoutePending)
-	require.ElementsMatch(t, []model.KeyID{{ASN: 1}, {ASN: 2}, {ASN: 9}}, tx.ListRejectedKeys(source, 10))
-	require.Len(t, tx.ListRejectedKeys(source, 2), 2)
+	require.ElementsMatch(t, []model.KeyID{{ASN: 1}, {ASN: 2}, {ASN: 9}}, tx.ListPendingKeys(source, 10))
+	require.Len(t, tx.ListPendingKeys(source, 2), 2)
 	announceRoute(source, 1, model.RouteValid)
-	require.ElementsMatch(t, []model.KeyID{{ASN: 2}, {ASN: 9}}, tx.ListRejectedKeys(source, 10))
+	require.ElementsMatch(t, []model.KeyID{{ASN: 2}, {ASN: 9}}, tx.ListPendingKeys(source, 10))
 	announceRoute(source, 2, model.RouteInvalid)
-	require.ElementsMatch(t, []model.KeyID{{ASN: 2}, {ASN: 9}}, tx.ListRejectedKeys(source, 10))
-	announceRoute(source, 2, model.RouteValid)
-	require.Empty(t, tx.ListRejectedKeys(source, 10))
+	require.Empty(t, tx.ListPendingKeys(source, 10))
 }

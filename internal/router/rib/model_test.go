@@ -89,14 +89,6 @@ func (p *modelPrefix) invalidateModelKey() {
 	}
 }
 
-func (p *modelPrefix) downgradeModelKey() {
-	for _, route := range p.usable {
-		if route.hasModelKey() {
-			route.state = model.RouteUnsigned
-		}
-	}
-}
-
 func TestTableAgreesWithModel(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
@@ -137,11 +129,7 @@ func checkAgainstModel(t *testing.T, random *rand.Rand, afterLength, usesMED boo
 	for range 10 {
 		for step := range 15000 {
 			if step == 7500 {
-				sweepModelKey((*Tx).DowngradeDependents)
-				for number := range reference {
-					reference[number].downgradeModelKey()
-					checkPrefix(number)
-				}
+				tx.SetRetiredKeys(KeySet{modelKey: true})
 			}
 			prefixNumber, sourceNumber := random.IntN(1+random.IntN(len(reference))), random.IntN(len(sources))
 			var route *modelRoute
@@ -158,14 +146,21 @@ func checkAgainstModel(t *testing.T, random *rand.Rand, afterLength, usesMED boo
 		table.SetNextHopsResolvable(map[policy.NextHop]bool{nextHop: unresolvable[nextHop]})
 		unresolvable[nextHop] = !unresolvable[nextHop]
 		var usableCount int32
+		retiredCount := 0
 		for number := range reference {
 			if reference[number].usable[0].hasModelKey() {
 				usableCount++
+				if reference[number].usable[0].state == model.RouteValid {
+					retiredCount++
+				}
 			}
 			reference[number].invalidateModelKey()
 		}
 		require.Equal(t, usableCount, tx.GetSourceKeyUsage(sources[0], modelKey).UsableCount)
+		require.Equal(t, retiredCount, tx.CountRetiredRoutes().BySource[sources[0]])
 		sweepModelKey((*Tx).InvalidateDependents)
+		require.False(t, tx.HasRetiredRoutes())
+		tx.SetRetiredKeys(nil)
 		require.False(t, observer.keysInUse[modelKey])
 		tx.words.startEvacuation()
 		table.Sweep(transition.CauseLocal, WholeTable(), (*Tx).evacuateRoutes)

@@ -91,10 +91,7 @@ func (t *ReadTx) isEqualExceptKeys(leftID, rightID PathID) bool {
 // isSameExceptSignatures reports whether a peer has sent the same route in two paths, of which the second is signed.
 // The results of the import policy may differ.
 func (t *ReadTx) isSameExceptSignatures(previousID, signedID PathID) bool {
-	previous, signed := t.getHeaderID(t.getRecord(previousID)).received, t.getHeaderID(t.getRecord(signedID)).received
-	previous.Flags |= policy.FlagDowngraded
-	signed.Flags |= policy.FlagDowngraded
-	if previous != signed {
+	if t.getHeaderID(t.getRecord(previousID)).received != t.getHeaderID(t.getRecord(signedID)).received {
 		return false
 	}
 	var left, right policy.Attributes

@@ -37,7 +37,7 @@ func (t *Tx) newCandidate(source *Source, index Index, route *Announcement, gene
 		t.getRecord(route.Path).referenceCount++
 	}
 	if isPending {
-		*t.getCandidateTimes(added) = pendingTimes{route.ArrivalTime, NoChangeTime}
+		*t.getCandidateTimes(added) = pendingTimes{route.ArrivalTime, noChangeTime}
 	}
 	source.scope.add(index)
 	if nextHop := t.getNextHop(route.Path); nextHop != nil {
@@ -95,9 +95,6 @@ func (t *Tx) replaceRoutes(source *Source, index Index, previous, next routePair
 			t.countRoute(source, index, stored, -1)
 			dropped = append(dropped, stored)
 		}
-	}
-	if len(source.changeTimes) > 0 && (next.latest != previous.latest || !next.usable.isPresent()) {
-		delete(source.changeTimes, index)
 	}
 	previousBest := t.getSelected(index)
 	isResign := signaturesOnly && next.latest == next.usable

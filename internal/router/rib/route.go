@@ -12,8 +12,8 @@ import (
 )
 
 // Route describes a stored route. The zero value stands for none.
-// A source has two routes to a prefix only while a pending or invalid route has a usable predecessor.
-// A route under a retired key has the state model.RouteUnsigned, but keeps its hops and signatures.
+// A source has two routes to a prefix only while a pending route has a usable predecessor.
+// A route under a retired key has the state model.RouteValid; see ReadTx.GetLabel.
 type Route struct {
 	Source *Source
 	Path   PathID
@@ -82,7 +82,7 @@ type signatureBlock struct {
 type pendingTimes struct {
 	arrivalTime time.Duration
 	// changeTime is the arrival time of the first successor that differed from the predecessor in
-	// more than signatures, or NoChangeTime.
+	// more than signatures, or noChangeTime.
 	changeTime time.Duration
 }
 
@@ -221,12 +221,6 @@ func (t *ReadTx) GetBest(index Index) Route { return t.describeRoute(t.getSelect
 func (t *ReadTx) GetLatest(source *Source, index Index) Route {
 	_, latest := t.findCandidates(source, index)
 	return t.describeRoute(latest)
-}
-
-// HasPredecessor reports whether source's latest route to a prefix is unusable, and an earlier one is in use.
-func (t *ReadTx) HasPredecessor(source *Source, index Index) bool {
-	usable, latest := t.findCandidates(source, index)
-	return usable.isPresent() && usable != latest
 }
 
 // Routes yields the routes to a prefix, the selected one first. The table must not change meanwhile.

@@ -77,7 +77,7 @@ func (t *Tx) setBest(index Index, best, previous candidate) {
 	t.statistics.BestCounts[best.getState()]++
 	t.statistics.BestChangeCount++
 	if t.observer != nil {
-		t.observer.OnBestChange(t, index, previous.getState())
+		t.observer.OnBestChange(t, index, t.GetLabel(t.describeRoute(previous)))
 	}
 	t.addBestChange(index, t.sources[best.source], flags, ChangeSelection)
 }

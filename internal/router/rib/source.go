@@ -4,7 +4,6 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"time"
 
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -24,17 +23,8 @@ type Source struct {
 	counts       SourceCounts
 	rejectCounts map[policy.Reason]int
 	scope        Scope
-	// rejectedKeys holds the offsets in ReadTx.sourceKeys that have pending or invalid routes.
-	rejectedKeys map[uint32]struct{}
-	// changeTimes holds pendingTimes.changeTime for the few invalid routes that have an outdated predecessor.
-	changeTimes map[Index]time.Duration
-}
-
-func (s *Source) setChangeTime(index Index, changeTime time.Duration) {
-	if s.changeTimes == nil {
-		s.changeTimes = map[Index]time.Duration{}
-	}
-	s.changeTimes[index] = changeTime
+	// pendingKeys holds the offsets in ReadTx.sourceKeys that have pending routes.
+	pendingKeys map[uint32]struct{}
 }
 
 // SourceCounts counts the routes of a source.

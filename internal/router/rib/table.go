@@ -53,6 +53,9 @@ type ReadTx struct {
 	// sources is indexed by candidate.source. Element 0 and those of removed sources are nil.
 	sources    []*Source
 	statistics Statistics
+	// retiredKeys is the argument of SetRetiredKeys, and retiredHopCount counts the hops of usable routes under those keys.
+	retiredKeys     KeySet
+	retiredHopCount int
 
 	prefersSignedAfterLength bool
 }

@@ -101,7 +101,7 @@ func TestPendingResignKeepsPredecessorAndRunsNoSelection(t *testing.T) {
 	prefix := makePrefix(1)
 	makeSignedRoute(source, model.RouteValid, [3]byte{1, 1, 1}).announce(tx, prefix, 0)
 	index, _ := makeSignedRoute(source, model.RoutePending, [3]byte{1, 2, 2}).announce(tx, prefix, 0)
-	require.Equal(t, NoChangeTime, tx.ExpirePredecessor(source, index, time.Hour))
+	tx.ExpirePredecessor(source, index, NewKeySet(tx.ListPendingKeys(source, 2)), time.Hour)
 	require.Equal(t, []p256.Signature{{1}}, tx.AppendSignatures(nil, tx.GetBest(index)))
 
 	makeSignedRoute(source, model.RouteValid, [3]byte{1, 2, 2}).announce(tx, prefix, 0)
@@ -116,13 +116,13 @@ func TestOutdatedPredecessorExpiresFromItsFirstSuccessor(t *testing.T) {
 	prefix := makePrefix(1)
 	index, _ := makeSignedRoute(source, model.RouteValid, [3]byte{1, 1, 1}).announce(tx, prefix, 0)
 	for arrivalTime := range byte(3) {
-		_, outcome := makeSignedRoute(source, model.RoutePending, [3]byte{1, 2, arrivalTime}, [3]byte{2, 3, 3}).announce(tx, prefix,
+		makeSignedRoute(source, model.RoutePending, [3]byte{1, 2, arrivalTime}, [3]byte{2, 3, 3}).announce(tx, prefix,
 			10+time.Duration(arrivalTime))
-		require.Equal(t, OutcomePredecessorOutdated, outcome)
 	}
-	require.EqualValues(t, 10, tx.ExpirePredecessor(source, index, 9))
+	keys := NewKeySet(tx.ListPendingKeys(source, 2))
+	tx.ExpirePredecessor(source, index, keys, 9)
 	require.True(t, tx.GetBest(index).IsBest)
-	tx.ExpirePredecessor(source, index, 10)
+	tx.ExpirePredecessor(source, index, keys, 10)
 	require.False(t, tx.GetBest(index).IsBest)
 	require.Equal(t, model.RoutePending, tx.GetLatest(source, index).State)
 }
@@ -136,7 +136,7 @@ func TestUnsignedPredecessorOfSamePathNeverExpires(t *testing.T) {
 	}
 	index, _ := unsigned.announce(tx, prefix, 0)
 	makeSignedRoute(source, model.RoutePending, [3]byte{1, 2, 2}).announce(tx, prefix, 0)
-	tx.ExpirePredecessor(source, index, time.Hour)
+	tx.ExpirePredecessor(source, index, NewKeySet(tx.ListPendingKeys(source, 2)), time.Hour)
 	unsigned.announce(tx, prefix, 0)
 	require.Equal(t, 1, observer.bestChangeCount)
 	require.True(t, tx.GetLatest(source, index).IsBest)

@@ -11,8 +11,8 @@ import (
 	"pathseal.example/pathseal/internal/router/policy"
 )
 
-// NoChangeTime is the change time of a pending route that has no outdated predecessor.
-const NoChangeTime = time.Duration(math.MaxInt64)
+// noChangeTime is the change time of a pending route that has no outdated predecessor.
+const noChangeTime = time.Duration(math.MaxInt64)
 
 // Announcement is a route to store.
 type Announcement struct {
@@ -26,9 +26,6 @@ type Announcement struct {
 	IsRevalidation bool
 	// IsResign means that the route is stored only if the latest one differs from it just in keys and signatures.
 	IsResign bool
-	// AwaitsUnsigned marks an invalid route that the source may be asked to send unsigned.
-	// If the source's usable route is the unsigned form of it, that stays in use.
-	AwaitsUnsigned bool
 	// Signatures has one element per hop of a BGPsec route. A packed route has a Member, whose group has its Path and Reason.
 	Signatures []p256.Signature
 	Member
@@ -46,16 +43,13 @@ const (
 	OutcomeResigned
 	// OutcomeBestResigned is OutcomeResigned for a route that was and stays selected.
 	OutcomeBestResigned
-	// OutcomePredecessorOutdated means that the route is pending or AwaitsUnsigned, and that a predecessor which differs
-	// in more than signatures stays in use until ExpirePredecessor.
-	OutcomePredecessorOutdated
 	// OutcomeMismatch means that a route with IsResign was not stored.
 	OutcomeMismatch
 	OutcomeTableFull
 )
 
 // Announce stores a source's latest route to a prefix. The previous route is dropped, unless it is
-// usable and the new one is pending or AwaitsUnsigned.
+// usable and the new one is pending.
 func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 	index, found := t.prefixes.find(route.Prefix, route.IndexHint)
 	if !found {
@@ -73,9 +67,6 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 			t.clearRetention(source, index)
 			usable, latest = t.findCandidates(source, index)
 		}
-	}
-	if route.State == model.RouteInvalid && usable.isPresent() {
-		return index, t.storeInvalidSuccessor(source, index, routePair{usable, latest}, route, generation)
 	}
 	if latest.getState() == route.State && t.getReason(latest) == route.Reason && t.isSameRoute(latest, route) {
 		return index, OutcomeStored
@@ -104,39 +95,11 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 	} else if route.State == model.RoutePending && usable.isPresent() {
 		next.usable = usable
 		if outcome != OutcomeResigned && !t.isSameExceptSignatures(t.getPath(usable), route.Path) {
-			outcome = OutcomePredecessorOutdated
-			t.getCandidateTimes(added).changeTime = min(route.ArrivalTime, t.getChangeTime(source, index, latest))
+			t.getCandidateTimes(added).changeTime = min(route.ArrivalTime, t.getChangeTime(latest))
 		}
 	}
 	t.replaceRoutes(source, index, routePair{usable, latest}, next, outcome == OutcomeResigned)
 	return index, outcome
-}
-
-// storeInvalidSuccessor stores an invalid route of a source that has a usable one.
-func (t *Tx) storeInvalidSuccessor(source *Source, index Index, previous routePair, route *Announcement, generation uint8) Outcome {
-	usablePath := t.getPath(previous.usable)
-	differsInKeysOnly := previous.usable.isSigned() && t.isEqualExceptKeys(usablePath, route.Path)
-	var next routePair
-	isOutdated := false
-	if route.AwaitsUnsigned && previous.usable.getState() == model.RouteUnsigned {
-		if previous.latest.getState() != model.RoutePending && t.isSameRoute(previous.latest, route) {
-			return OutcomeStored
-		}
-		next.usable = previous.usable
-		isOutdated = !differsInKeysOnly && !t.isSameExceptSignatures(usablePath, route.Path)
-	}
-	changeTime := min(route.ArrivalTime, t.getChangeTime(source, index, previous.latest))
-	signaturesOnly := differsInKeysOnly && !t.isSameRoute(previous.usable, route)
-	next.latest = t.newCandidate(source, index, route, generation)
-	t.replaceRoutes(source, index, previous, next, signaturesOnly)
-	if isOutdated {
-		source.setChangeTime(index, changeTime)
-		return OutcomePredecessorOutdated
-	}
-	if signaturesOnly {
-		return OutcomeResigned
-	}
-	return OutcomeStored
 }
 
 func (t *Tx) announceNewPrefix(source *Source, route *Announcement) (Index, Outcome) {
@@ -186,12 +149,9 @@ func (t *ReadTx) isSameRoute(stored candidate, route *Announcement) bool {
 	}
 }
 
-func (t *ReadTx) getChangeTime(source *Source, index Index, latest candidate) time.Duration {
-	if changeTime, isOutdated := source.changeTimes[index]; isOutdated {
-		return changeTime
-	}
+func (t *ReadTx) getChangeTime(latest candidate) time.Duration {
 	if latest.getState() != model.RoutePending {
-		return NoChangeTime
+		return noChangeTime
 	}
 	return t.getCandidateTimes(latest).changeTime
 }
@@ -256,27 +216,11 @@ func (t *Tx) InvalidateMatchingDependents(index Index, keys KeySet, matches func
 	}
 }
 
-// DowngradeDependents makes the valid routes to a prefix that depend on one of keys unsigned ones.
-// They still count as usable routes of their keys, so InvalidateDependents finds them.
-func (t *Tx) DowngradeDependents(index Index, keys KeySet) {
-	for _, source := range t.appendDependentSources(make([]*Source, 0, 8), index, keys) {
-		usable, latest := t.findCandidates(source, index)
-		if usable.getState() != model.RouteValid {
-			continue
-		}
-		next := routePair{t.copyCandidate(source, index, usable, model.RouteUnsigned), latest}
-		if latest == usable {
-			next.latest = next.usable
-		}
-		t.replaceRoutes(source, index, routePair{usable, latest}, next, false)
-	}
-}
-
 // appendDependentSources appends the sources whose usable route to a prefix depends on one of keys.
 // That of the selected route is last, so that no other dependent route replaces it.
 func (t *ReadTx) appendDependentSources(sources []*Source, index Index, keys KeySet) []*Source {
 	for _, stored := range slices.Backward(t.getCandidates(index)) {
-		if stored.isSigned() && stored.getState().IsUsable() && t.ReliesOn(t.getPath(stored), keys) {
+		if stored.isSigned() && stored.getState().IsUsable() && t.DependsOn(t.getPath(stored), keys) {
 			sources = append(sources, t.sources[stored.source])
 		}
 	}
@@ -290,16 +234,11 @@ func (t *Tx) copyCandidate(source *Source, index Index, stored candidate, state 
 	return t.newCandidate(source, index, &route, stored.flags&flagGeneration)
 }
 
-// ExpirePredecessor drops the predecessor of a source's pending or invalid route if it has been outdated since
-// deadline or longer. Otherwise it returns the time since which it has been outdated, or NoChangeTime.
-func (t *Tx) ExpirePredecessor(source *Source, index Index, deadline time.Duration) time.Duration {
+// ExpirePredecessor drops the predecessor of a source's pending route under one of keys, if the two have differed
+// in more than signatures since deadline or longer.
+func (t *Tx) ExpirePredecessor(source *Source, index Index, keys KeySet, deadline time.Duration) {
 	usable, latest := t.findCandidates(source, index)
-	if !usable.isPresent() {
-		return NoChangeTime
+	if usable.isPresent() && t.getChangeTime(latest) <= deadline && t.DependsOn(t.getPath(latest), keys) {
+		t.replaceRoutes(source, index, routePair{usable, latest}, routePair{latest: latest}, false)
 	}
-	if changeTime := t.getChangeTime(source, index, latest); changeTime > deadline {
-		return changeTime
-	}
-	t.replaceRoutes(source, index, routePair{usable, latest}, routePair{latest: latest}, false)
-	return NoChangeTime
 }

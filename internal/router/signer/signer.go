@@ -3,6 +3,7 @@
 package signer
 
 import (
+	"cmp"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -45,6 +46,9 @@ type Signer struct {
 	awaitedSKI, lastPreferredSKI model.SKI
 	awaitedSince                 time.Duration
 	isRefreshOverdue             bool
+	// reportedSKI is the latest key that a peer has named as revoked, first at reportedAt on clock.Now.
+	reportedSKI model.SKI
+	reportedAt  time.Duration
 	// currentEpoch is the epoch of the latest view in which the router's network was not degraded.
 	currentEpoch uint64
 }
@@ -85,9 +89,9 @@ func (s *Signer) truncateCandidates(count int) {
 type Selection struct {
 	// Key is nil if the router must advertise unsigned.
 	Key *Key
-	// NeedsRefresh means that a newer view is likely to bring the preferred key.
+	// NeedsRefresh means that a newer view is likely to bring the preferred key, or to decide on a reported revocation.
 	NeedsRefresh bool
-	// Deadline, on clock.Now, is when the wait for the preferred key ends, or 0.
+	// Deadline, on clock.Now, is when the wait for a refresh ends, or 0.
 	Deadline time.Duration
 }
 
@@ -111,13 +115,21 @@ func (s *Signer) SelectKey(current *view.View, now view.Instant) (selection Sele
 	} else if s.configured == nil {
 		s.truncateCandidates(1)
 	}
+	// Only a fresh view from after a peer's report refutes it.
+	suspendedSKI := model.SKI{}
+	isReportOpen := s.holdsReportedKey() && (current.ComputeFreshTime(s.cycle, now.Boot) <= 0 || current.ReadAt < s.reportedAt)
+	if suspendAt := s.reportedAt + s.cycle.RefreshTimeout(); isReportOpen && now.Boot >= suspendAt {
+		suspendedSKI = s.reportedSKI
+	} else if isReportOpen {
+		selection.Deadline = min(cmp.Or(selection.Deadline, suspendAt), suspendAt)
+	}
 	isPublicationLost := s.detectLostPublication(current)
 	for index, candidate := range s.getCandidates() {
 		published := current.FindKeys(model.KeyID{ASN: s.asn, SKI: candidate.SKI})
 		if len(published) > 0 && index == 0 {
 			s.awaitedSKI = model.SKI{}
 		}
-		if !isPublicationLost && slices.ContainsFunc(published, func(key view.Key) bool {
+		if !isPublicationLost && candidate.SKI != suspendedSKI && slices.ContainsFunc(published, func(key view.Key) bool {
 			return key.PublicKey == candidate.Point && !current.IsExpiring(&key, s.cycle, now)
 		}) {
 			selection.Key = candidate
@@ -128,8 +140,25 @@ func (s *Signer) SelectKey(current *view.View, now view.Instant) (selection Sele
 	if selection.Key != s.inUse {
 		s.inUse, s.switchedAt = selection.Key, now.Wall
 	}
-	selection.NeedsRefresh = len(candidates) > 0 && candidates[0].SKI == s.awaitedSKI
+	selection.NeedsRefresh = isReportOpen || len(candidates) > 0 && candidates[0].SKI == s.awaitedSKI
 	return selection
+}
+
+// ReportRevocations takes the keys of the router's network that a peer names as revoked. Unless a refresh refutes that
+// within the refresh timeout, SelectKey no longer chooses the key in use. isNew means that SelectKey is due, and
+// isAffected that the peer names a key which the router has signed with and not replaced. now is a value of clock.Now.
+func (s *Signer) ReportRevocations(isNamed func(model.SKI) bool, now time.Duration) (isNew, isAffected bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isNew = s.inUse != nil && s.inUse.SKI != s.reportedSKI && isNamed(s.inUse.SKI); isNew {
+		s.reportedSKI, s.reportedAt = s.inUse.SKI, now
+	}
+	return isNew, s.holdsReportedKey() && isNamed(s.reportedSKI)
+}
+
+// holdsReportedKey requires mutex.
+func (s *Signer) holdsReportedKey() bool {
+	return slices.ContainsFunc(s.getCandidates(), func(key *Key) bool { return key.SKI == s.reportedSKI })
 }
 
 // correctActivationTime accounts for the write of a delivered key, during which the previous key still signed. It requires mutex.

@@ -7,6 +7,8 @@ import (
 	"hash/maphash"
 	"net/netip"
 	"time"
+
+	"pathseal.example/pathseal/internal/model"
 )
 
 const (
@@ -30,6 +32,10 @@ const (
 	flagRetained       = 1 << 3
 	flagSignatures     = 1 << 6
 	flagIPv6           = 1 << 7
+
+	// These are the bits of a kindRetired record.
+	flagRetired    = 1 << 0
+	flagWasRetired = 1 << 1
 )
 
 var setSeed = maphash.MakeSeed()
@@ -174,12 +180,20 @@ func selectFlag(condition bool, flag byte) byte {
 	return 0
 }
 
+// encodeState returns three bits.
+func encodeState(state model.RouteState) byte {
+	if state == model.RouteRetired {
+		return byte(model.RouteValid)
+	}
+	return byte(state)
+}
+
 // AppendRoute encodes a KindRoute or KindBest record. Equal values of pathKey must mean equal
 // Hops; zero means none. Signatures must be empty or as many as the hops.
 func (e *Encoder) AppendRoute(kind Kind, route *Route, pathKey uint64) {
 	fields := routeFields{
 		isSet: true, pathSlot: e.definePath(pathKey, route.Hops), peerID: e.definePeer(route.Peer),
-		states: byte(route.State) | byte(route.PreviousState)<<3 |
+		states: encodeState(route.State) | encodeState(route.PreviousState)<<3 |
 			selectFlag(len(route.Signatures) > 0, flagSignatures) | selectFlag(route.Prefix.Addr().Is6(), flagIPv6),
 		flags: byte(route.Cause)<<4 | selectFlag(route.SignaturesOnly, flagSignaturesOnly) |
 			selectFlag(route.WasUsable, flagWasUsable) | selectFlag(route.Usable, flagUsable) |
@@ -187,6 +201,11 @@ func (e *Encoder) AppendRoute(kind Kind, route *Route, pathKey uint64) {
 	}
 	if len(route.Set) > 0 {
 		e.appendMembers(route)
+	}
+	if retired := selectFlag(route.State == model.RouteRetired, flagRetired) |
+		selectFlag(route.PreviousState == model.RouteRetired, flagWasRetired); retired != 0 {
+		e.beginRecord(kindRetired)
+		e.buffer = append(e.buffer, retired)
 	}
 	switch {
 	case kind == KindRoute && fields == e.lastRoute:

@@ -31,9 +31,10 @@ type Reader struct {
 
 	lastRoute, lastBest routeFields
 	sets                [][]byte
-	// nextSet and nextMembers belong to the next route record.
-	nextSet     []byte
-	nextMembers [][bitmapSize]byte
+	// The remaining fields belong to the next route record.
+	nextSet          []byte
+	nextMembers      [][bitmapSize]byte
+	nextRetiredFlags byte
 }
 
 // NewReader returns a Reader of source, which should be buffered.
@@ -125,6 +126,8 @@ func (r *Reader) decodeRecord(kind Kind) Kind {
 		r.decodeSet()
 	case kind == kindMembers:
 		r.decodeMembers()
+	case kind == kindRetired:
+		r.nextRetiredFlags = r.readBytes(1)[0]
 	case kind == kindPath:
 		slot := r.readInteger(pathSlotCount)
 		hops := make([]Hop, r.readInteger(len(r.unread)/hopSize+1))
@@ -206,6 +209,13 @@ func (r *Reader) decodeRoute(kind Kind, fields *routeFields) {
 		SignaturesOnly: flags&flagSignaturesOnly != 0, Retained: flags&flagRetained != 0,
 		WasUsable: flags&flagWasUsable != 0, Usable: flags&flagUsable != 0,
 	}
+	if r.nextRetiredFlags&flagRetired != 0 {
+		route.State = model.RouteRetired
+	}
+	if r.nextRetiredFlags&flagWasRetired != 0 {
+		route.PreviousState = model.RouteRetired
+	}
+	r.nextRetiredFlags = 0
 	if r.nextSet != nil {
 		route.Set = r.nextSet
 		route.Members = r.nextMembers

@@ -28,7 +28,7 @@ const (
 	KindStart      Kind = iota + 1 // Event.Router, ASN, BGPsec, Packed, SampleOneIn, Reason (in a dump: why the log failed); resets state
 	KindRecordAll                  // unsampled prefixes are recorded from here on
 	KindView                       // Event.Position, Attested, ReadAt, Fresh, AddedKeys, RemovedKeys
-	KindSession                    // Event.Peer, ASN, Established, BGPsec, Retained, Reason
+	KindSession                    // Event.Peer, ASN, Established, BGPsec, Relay, Retained, Reason
 	KindSigningKey                 // Event.Key; its SKI is zero when the router stops signing
 	KindKeyUsage                   // Event.Key, InUse: the first usable route with the key came or the last went
 	KindResigns                    // Event.Peer, Count: re-signs of unsampled prefixes that stayed valid
@@ -41,11 +41,11 @@ const (
 	kindPeer
 	kindRepeatedRoute // a KindRoute record that differs from the previous one only in prefix and signatures
 	kindRepeatedBest  // a KindBest record that equals the previous one, for the prefix of the last route record
-	// KindFallback: Event.Peer, Key, InUse, Requested. The unsigned fallback for Key began (InUse) or ended
-	// on the session with Peer. Requested is set at the router that asked for it.
+	// KindFallback: Event.Peer, Key, InUse. The unsigned fallback with Peer, which the unknown Key has caused, began (InUse) or ended.
 	KindFallback
 	kindSet     // defines the next slot of a packed route's prefix set, or with no content clears all slots
 	kindMembers // holds the set slot and the bitmaps of the KindRoute record that follows
+	kindRetired // says which states of the KindRoute or KindBest record that follows are model.RouteRetired, not model.RouteValid
 )
 
 func (k Kind) hasEvent() bool { return k >= KindStart && k <= KindEnd || k == KindFallback }
@@ -58,7 +58,7 @@ const (
 	CauseUpdate         Cause = iota // an announcement or withdrawal; a looped path is a withdrawal
 	CauseMalformed                   // treat-as-withdraw
 	CauseSession                     // a session ended, or graceful restart stopped retaining the route
-	CauseKeyRemoved                  // a key on the path left the view
+	CauseKeyRemoved                  // a key on the path left the view, or its retirement ended
 	CauseKeyAdded                    // a key on the path entered the view
 	CauseKeyMissing                  // a pending route's key is still unknown in a later view
 	CauseOrigin                      // the ROAs changed
@@ -131,11 +131,11 @@ type Event struct {
 	AddedKeys   []ViewKey      `json:"added_keys,omitempty"`
 	RemovedKeys []model.KeyID  `json:"removed_keys,omitempty"`
 	Established bool           `json:"established,omitempty"`
+	Relay       bool           `json:"relay,omitempty"`
 	Retained    bool           `json:"retained,omitempty"`
 	Reason      string         `json:"reason,omitempty"`
 	Key         model.KeyID    `json:"key,omitzero"`
 	InUse       bool           `json:"in_use,omitempty"`
-	Requested   bool           `json:"requested,omitempty"`
 	Count       int            `json:"count,omitempty"`
 }
 

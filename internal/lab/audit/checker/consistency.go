@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"slices"
 	"time"
-
-	"pathseal.example/pathseal/internal/model"
 )
 
 // consistencyChecker compares the table dumps of all routers.
@@ -18,7 +16,7 @@ type consistencyChecker struct {
 	// lastChanges holds the last best-route change of each class anywhere.
 	lastChanges Bursts
 	// laggingRouters holds the routers whose view an ongoing fault keeps behind the repository.
-	// They receive the routes under new keys unsigned.
+	// They may receive routes unsigned.
 	laggingRouters map[string]bool
 	findings       *Findings
 }
@@ -84,19 +82,6 @@ func (c *consistencyChecker) findLaggingRouters(tables []*Table) {
 	}
 }
 
-// mayUseFallback reports whether a fault in effect keeps router from a key, or stalls a drain.
-func (c *consistencyChecker) mayUseFallback(router string) bool {
-	end := c.period.End
-	return c.laggingRouters[router] || c.hasFault(end, end, c.affectsBGP) &&
-		slices.ContainsFunc(c.rollovers, func(r *rollover) bool { return r.endedAt.After(c.period.Start) && end.Sub(r.StartedAt) > c.cycle })
-}
-
-// isRevoked reports whether a router that signs with the key is asked for unsigned routes.
-func (c *consistencyChecker) isRevoked(id model.KeyID) bool {
-	k := c.keys[id]
-	return k != nil && k.revocation.wasRequestedBy(c.period.End)
-}
-
 func (c *consistencyChecker) addMissingDump(table *Table, recoveryStart time.Time) {
 	if c.wasStopped(c.routers[table.Router].ID, recoveryStart, c.period.End) {
 		c.findings.Exemptions[ReasonConverging].Count++
@@ -148,7 +133,7 @@ func (c *consistencyChecker) compareNeighbours(sender, receiver *Table, prefixes
 				"the route from %s is still usable, although that peer no longer selects or exports it", sender.Router)
 		case actual&fingerprintSigned != 0:
 			c.addDifference(P5, receiver.Router, prefix, "the route from %s is shown as valid, although that peer holds it unsigned", sender.Router)
-		case sender.IsSigning && (c.mayUseFallback(receiver.Router) || c.isRevoked(sender.SigningKey)):
+		case sender.IsSigning && c.laggingRouters[receiver.Router]:
 			c.findings.Exemptions[ReasonCutOff].Count++
 		case sender.IsSigning:
 			c.addDifference(P2, receiver.Router, prefix,

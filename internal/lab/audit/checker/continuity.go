@@ -41,13 +41,9 @@ type logChecker struct {
 	lastPeer     *peerState
 
 	// removedKeys is what the latest view with removals removed.
-	removedKeys []model.KeyID
-	keyAddedAt  map[model.KeyID]time.Time
-	// retiredRoutes holds the routes that stay in use under a retired key, and that no UPDATE has replaced yet.
-	retiredRoutes map[pendingKey]bool
-	keyRemovedAt  map[model.KeyID]time.Time
-	// requestEndedAt holds the end of the router's latest request for unsigned routes, which is endOfTime while it lasts.
-	requestEndedAt map[fallbackRequest]time.Time
+	removedKeys  []model.KeyID
+	keyAddedAt   map[model.KeyID]time.Time
+	keyRemovedAt map[model.KeyID]time.Time
 	// unknownKeyReasons memoizes explainUnknownKeys for the current time and view.
 	unknownKeyReasons map[uint32]Reason
 	injections        []*injection
@@ -58,7 +54,7 @@ func newLogChecker(history *History, router *inventory.Node, activities Activiti
 		pathChecker: newPathChecker(history, router, verifier), peerStates: map[string]*peerState{},
 		requests:   history.newDelivery(func(f *fault) bool { return f.stopsNode(router.ID) }),
 		keyAddedAt: map[model.KeyID]time.Time{}, unknownKeyReasons: map[uint32]Reason{}, injections: history.listInjections(router),
-		retiredRoutes: map[pendingKey]bool{}, keyRemovedAt: map[model.KeyID]time.Time{}, requestEndedAt: map[fallbackRequest]time.Time{},
+		keyRemovedAt: map[model.KeyID]time.Time{},
 	}
 	for index, peer := range history.peers[router.Name] {
 		c.peerStates[peer.Name] = &peerState{
@@ -92,8 +88,6 @@ func (c *logChecker) applyRecord(record *transition.Record) {
 		c.evaluateSession(event)
 	case transition.KindSigningKey:
 		c.evaluateSigningKey(event.Key)
-	case transition.KindFallback:
-		c.applyFallback(event)
 	}
 }
 
@@ -101,8 +95,6 @@ func (c *logChecker) resetProcess() {
 	clear(c.viewKeys)
 	clear(c.keyAddedAt)
 	clear(c.sessions)
-	clear(c.retiredRoutes)
-	clear(c.requestEndedAt)
 	c.prefix = netip.Prefix{}
 	c.view = transition.Event{}
 	c.signingKey = model.KeyID{}
@@ -164,7 +156,7 @@ func (c *logChecker) findCause(route *transition.Route) cause {
 	}
 	peer := c.findPeer(route.Peer)
 	switch {
-	case route.SignaturesOnly && route.WasUsable && route.State == model.RouteValid:
+	case route.SignaturesOnly && route.WasUsable && isVerified(route.State):
 		return cause{}
 	case route.Peer == "":
 		return cause{reason: c.explainOrigination(), needsReason: true}
@@ -182,11 +174,8 @@ func (c *logChecker) findCause(route *transition.Route) cause {
 		c.addViolation(P2, "UPDATE from %s was treated as malformed", route.Peer)
 		return cause{}
 	case isRetirement(route):
-		return cause{reason: peer.noteImpairment(c.evaluateRetirement(route, peer))}
+		return cause{reason: peer.noteImpairment(c.evaluateRetirement(route)), changesSigning: true}
 	case route.State == model.RoutePending && route.Usable:
-		return cause{reason: ReasonPredecessor}
-	case route.State == model.RouteInvalid && route.Usable && route.PreviousState != model.RouteValid &&
-		len(c.listMissingKeys(route.Hops)) > 0:
 		return cause{reason: ReasonPredecessor}
 	case route.State == model.RouteInvalid || route.State == model.RoutePending && route.WasUsable:
 		return cause{reason: peer.noteImpairment(c.evaluateRejection(route, peer))}
@@ -206,14 +195,9 @@ func (c *logChecker) findUpdateCause(route *transition.Route, peer *peerState) c
 		peer.earliestSendTime+c.settleTime.Milliseconds() <= peer.transferDeadline.UnixMilli() {
 		input.reason = selectReason(input.reason, peer.resetReason)
 	}
-	input.changesSigning = route.WasUsable && route.Usable && route.State != route.PreviousState
-	id := pendingKey{peer, route.Prefix}
-	replacesRetired := c.retiredRoutes[id]
-	delete(c.retiredRoutes, id)
+	input.changesSigning = route.WasUsable && route.Usable && route.State != route.PreviousState &&
+		(!isVerified(route.State) || !isVerified(route.PreviousState))
 	switch {
-	case route.Usable && (replacesRetired || route.WasUsable && route.PreviousState == model.RouteInvalid):
-		// The route was unsigned already, and that downgrade has been evaluated.
-		input.reason = selectReason(input.reason, cmp.Or(peer.impairmentReason, ReasonRestored))
 	case input.changesSigning && route.State == model.RouteUnsigned:
 		input.reason = selectReason(input.reason, peer.noteImpairment(c.explainDowngrade(route)))
 	case input.changesSigning || route.Usable && lacksKey(route.PreviousState):

@@ -24,7 +24,7 @@ func (c *logChecker) evaluateRejection(route *transition.Route, peer *peerState)
 		switch reason := c.explainRevocation(c.keys[id], route.Hops); reason {
 		case ReasonNone:
 		case ReasonOverride, ReasonFault:
-			omission = c.describeAvoidableLoss(route, peer, c.keys[id])
+			omission = c.describeAvoidableLoss(route, c.keys[id])
 			if omission == "" {
 				return reason
 			}
@@ -106,13 +106,6 @@ func (c *logChecker) explainDowngrade(route *transition.Route) (reason Reason) {
 	for _, hop := range route.Hops {
 		reason = selectReason(reason, c.explainUnknownKeys(hop.ASN))
 	}
-	for _, hop := range route.Hops {
-		for _, k := range c.keysByASN[hop.ASN] {
-			if !reason.exemptsLoss() && c.mayHaveStalledDrain(k) {
-				reason = selectReason(reason, c.explainStalledDrain(k, route.Hops))
-			}
-		}
-	}
 	return reason
 }
 
@@ -142,15 +135,12 @@ func (c *logChecker) explainUnknownKeys(asn uint32) Reason {
 	return reason
 }
 
-// mayHaveStalledDrain reports whether k has been retiring for a cycle and was still in the view recently.
-func (c *logChecker) mayHaveStalledDrain(k *key) bool {
-	return !k.retiringAt.IsZero() && c.now.Sub(k.retiringAt) >= c.cycle-c.clockSkew &&
-		(c.viewKeys[k.KeyID] != nil || !k.revocation.wasAcknowledgedBy(c.now.Add(-c.settleTime)))
-}
-
-// explainStalledDrain returns what kept a route with the given hops from being re-signed.
+// explainStalledDrain returns what kept a route with the given hops from being re-signed, if the drain of k,
+// which may be nil, has lasted a cycle.
 func (c *logChecker) explainStalledDrain(k *key, hops []transition.Hop) Reason {
 	switch {
+	case k == nil || k.retiringAt.IsZero() || k.revocation.requestedAt.Sub(k.retiringAt) < c.cycle-c.clockSkew:
+		return ReasonNone
 	case c.wasInjectedSince(k.retiringAt):
 		return ReasonForgery
 	case c.hasSignerOnPath(hops, func(router *inventory.Node) bool { return c.hadBGPFault(router, k.retiringAt, c.now) }):

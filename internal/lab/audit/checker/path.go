@@ -55,7 +55,7 @@ func getKeyID(hop transition.Hop) model.KeyID { return model.KeyID{ASN: hop.ASN,
 // checkAcceptedRoute applies P1 and P5 to a route that the router accepted.
 // getPublicKey returns nil for a key that the route must not use.
 func (c *pathChecker) checkAcceptedRoute(route *transition.Route, getPublicKey func(model.KeyID) []byte) {
-	if route.State != model.RouteValid && route.State != model.RouteUnsigned {
+	if !isVerified(route.State) && route.State != model.RouteUnsigned {
 		return
 	}
 	c.findings.Counts[P5].Checked++
@@ -82,7 +82,11 @@ func (c *pathChecker) checkAcceptedRoute(route *transition.Route, getPublicKey f
 	c.findings.RecordedSignatureCount += len(route.Signatures)
 	targetASN := c.router.ASN
 	for index, hop := range route.Hops {
-		switch publicKey := getPublicKey(getKeyID(hop)); {
+		publicKey := getPublicKey(getKeyID(hop))
+		if publicKey == nil && route.State == model.RouteRetired {
+			publicKey = c.getRetiredPublicKey(getKeyID(hop))
+		}
+		switch {
 		case publicKey == nil:
 			c.addViolation(P1, "valid route from %s uses key %s of AS%d, which is not in the router's view", route.Peer, hop.SKI, hop.ASN)
 		case hop.PCount == 0:

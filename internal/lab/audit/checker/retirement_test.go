@@ -9,15 +9,15 @@ import (
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
-// retireUsedKey revokes r2's old key at second 310, and r3 keeps its route under the key as an unsigned one.
+// retireUsedKey revokes r2's old key at second 310, and r3 keeps its route under the key as a retired one.
 func (l *testLab) retireUsedKey(previousState model.RouteState) *api.KeyEvent {
 	l.stageNewKey()
 	event := l.revokeKey(310, l.oldKey)
 	l.addView(311, nil, l.oldKey)
 	route := l.signRoute(l.oldKey, l.originKey)
-	route.PreviousState, route.State = previousState, model.RouteUnsigned
+	route.PreviousState, route.State = previousState, model.RouteRetired
 	route.Cause, route.SignaturesOnly = transition.CauseKeyRemoved, false
-	l.addChange("r3", 311, route)
+	l.addRoute(311, route)
 	return event
 }
 
@@ -30,13 +30,32 @@ func TestRouteUnderRetiredKey(t *testing.T) {
 		}},
 		{"drain skipped no router", "P2: while it was in use", func(l *testLab) { l.retireUsedKey(model.RouteValid) }},
 		{"stolen key", "P4: no scheduled rollover revoked", func(l *testLab) { l.retireUsedKey(model.RouteValid).Emergency = true }},
-		{"new route", "P1: not valid before", func(l *testLab) {
+		{"forged route", "P1: does not verify", func(l *testLab) {
 			skipRouter(l)
-			l.retireUsedKey(model.RouteAbsent)
+			l.retireUsedKey(model.RouteValid)
+			route := l.signRoute(l.oldKey, l.originKey)
+			route.PreviousState, route.State = model.RouteRetired, model.RouteRetired
+			route.Signatures[0][0]++
+			l.addRoute(320, route)
 		}},
-		{"new route under the peer's key during its fallback", "emergency", func(l *testLab) {
-			l.addEvent(300, transition.KindFallback, transition.Event{Peer: "r2", Key: l.oldKey.KeyID, InUse: true, Requested: true})
-			l.retireUsedKey(model.RouteInvalid).Emergency = true
+		{"key that was never revoked", "P1: not in the", func(l *testLab) {
+			route := l.signRoute(l.newKey, l.originKey)
+			route.State = model.RouteRetired
+			l.addRoute(101, route)
+		}},
+		{"new signed route that counts as unsigned", "P1: not valid before", func(l *testLab) {
+			skipRouter(l)
+			l.retireUsedKey(model.RouteValid)
+			route := l.signRoute(l.oldKey, l.originKey)
+			route.PreviousState, route.State = model.RouteAbsent, model.RouteUnsigned
+			l.addRoute(320, route)
+		}},
+		{"best route changes", "P2: best route changed", func(l *testLab) {
+			skipRouter(l)
+			l.retireUsedKey(model.RouteValid)
+			route := l.signRoute(l.newKey, l.originKey)
+			route.PreviousState = model.RouteRetired
+			l.addChange("r3", 320, route)
 		}},
 		{"used for more than two cycles", "P4: flagged fresh", func(l *testLab) {
 			skipRouter(l)
@@ -48,7 +67,7 @@ func TestRouteUnderRetiredKey(t *testing.T) {
 			skipRouter(l)
 			l.retireUsedKey(model.RouteValid)
 			route := l.signRoute(l.oldKey, l.originKey)
-			route.PreviousState, route.SignaturesOnly = model.RouteUnsigned, false
+			route.PreviousState, route.SignaturesOnly = model.RouteRetired, false
 			l.addRoute(320, route)
 		}},
 		{"invalid successor of a valid route", "P2: before it reached this router's view", func(l *testLab) {
@@ -67,7 +86,7 @@ func TestRouteUnderRetiredKey(t *testing.T) {
 // expireRetiredRoute records that r3 dropped the route of retireUsedKey.
 func (l *testLab) expireRetiredRoute(second int) {
 	l.dropRoute(second, l.oldKey, model.RouteInvalid, transition.CauseKeyRemoved)
-	l.logs["r3"][len(l.logs["r3"])-2].Route.PreviousState = model.RouteUnsigned
+	l.logs["r3"][len(l.logs["r3"])-2].Route.PreviousState = model.RouteRetired
 }
 
 func TestLossUnderRetiredKeyIsExemptOnlyIfUnavoidable(t *testing.T) {
@@ -84,35 +103,22 @@ func TestLossUnderRetiredKeyIsExemptOnlyIfUnavoidable(t *testing.T) {
 				l.expireRetiredRoute(second)
 			}
 		}
-		addRequest := func(l *testLab, second int) *transition.Event {
-			return l.addEvent(second, transition.KindFallback, transition.Event{Peer: "r2", Key: l.oldKey.KeyID, InUse: true, Requested: true})
-		}
-		const notAsked = "P2: did not ask its peer"
 		runLogCases(t, []logCase{
-			{"asked", reason.String(), loseRouteAt(460, func(l *testLab) { addRequest(l, 312) })},
-			{"asked since the drain", reason.String(), loseRouteAt(460, func(l *testLab) { addRequest(l, 300) })},
-			{"session down", reason.String(), loseRouteAt(460, func(l *testLab) {
-				l.addPartition(300, 500, scopeAll, "router:r2")
-				l.resetSession(310)
-			})},
+			{"kept for 1.5 cycles", reason.String(), loseRouteAt(460, func(*testLab) {})},
 			{"emergency followed", reason.String(), loseRouteAt(420, func(l *testLab) {
 				l.addRequest(419, "ca:2", api.PathRollovers).Rollover = &api.RolloverRequest{Router: "r2", Emergency: true}
 			})},
-			{"dropped early", "P2: before P4 required", loseRouteAt(420, func(l *testLab) { addRequest(l, 312) })},
-			{"not asked", notAsked, loseRouteAt(460, func(*testLab) {})},
-			{"asked another peer", notAsked, loseRouteAt(460, func(l *testLab) { addRequest(l, 312).Peer = "r4" })},
-			{"asked for another key", notAsked, loseRouteAt(460, func(l *testLab) { addRequest(l, 312).Key = l.newKey.KeyID })},
-			{"asked by the peer", notAsked, loseRouteAt(460, func(l *testLab) { addRequest(l, 312).Requested = false })},
-			{"request ended before the revocation", notAsked, loseRouteAt(460, func(l *testLab) {
-				addRequest(l, 250)
-				addRequest(l, 300).InUse = false
-			})},
-			{"not kept as unsigned", "P2: did not keep", func(l *testLab) {
+			{"dropped early", "P2: before P4 required", loseRouteAt(420, func(*testLab) {})},
+			{"changed route rejected early", "P2: before P4 required", func(l *testLab) {
+				endDrain(l)
+				l.retireUsedKey(model.RouteValid)
+				l.dropRoute(420, l.oldKey, model.RouteInvalid, transition.CauseUpdate)
+			}},
+			{"not kept as retired", "P2: did not keep", func(l *testLab) {
 				endDrain(l)
 				l.stageNewKey()
 				l.revokeKey(310, l.oldKey)
 				l.addView(311, nil, l.oldKey)
-				addRequest(l, 312)
 				l.dropRoute(460, l.oldKey, model.RouteInvalid, transition.CauseKeyRemoved)
 			}},
 			{"revocation arrived at the limit", reason.String(), func(l *testLab) {

@@ -51,7 +51,7 @@ func (c *RouterChecker) AddRecord(record *transition.Record) {
 		c.applyRecord(record)
 		c.checkStaleFlag(record.Time)
 		c.checkAcceptedRoute(&record.Route, func(id model.KeyID) []byte { return c.viewKeys[id] })
-		if route := &record.Route; route.State == model.RouteValid && !c.hasSigningOrigin(route) {
+		if route := &record.Route; isVerified(route.State) && !c.hasSigningOrigin(route) {
 			c.addViolation(P5, "route from %s is shown as valid, but no signing router originates it", route.Peer)
 		}
 		c.checkRetiredRoute(&record.Route)

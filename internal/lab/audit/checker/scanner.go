@@ -103,6 +103,10 @@ func (s *Scanner) AddRecord(record *transition.Record) {
 		s.scanRoute(&record.Route)
 		s.lastCause = s.findCause(&record.Route)
 		s.lastPrefix = s.prefix
+		// No best route changes, but a peer without the relay gets the route unsigned.
+		if s.isAudited && record.Route.State == model.RouteRetired && isRetirement(&record.Route) {
+			s.addChange(s.lastCause)
+		}
 	case transition.KindBest:
 		if s.lastPrefix != s.prefix {
 			s.lastCause = cause{reason: s.explainCommand()}
@@ -115,7 +119,7 @@ func (s *Scanner) AddRecord(record *transition.Record) {
 }
 
 func (s *Scanner) scanRoute(route *transition.Route) {
-	if route.State == model.RouteValid {
+	if isVerified(route.State) {
 		s.activity.SignatureCount += len(route.Signatures)
 	}
 	if route.State == model.RouteOriginInvalid && len(route.Hops) > 0 {

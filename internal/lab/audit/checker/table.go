@@ -39,7 +39,6 @@ type Table struct {
 	// HasPackedFormat means that the router's release can verify packed routes.
 	HasPackedFormat bool
 	IsSigning       bool
-	SigningKey      model.KeyID
 	Position        model.Position
 }
 
@@ -63,8 +62,8 @@ type TableChecker struct {
 	isComplete    bool
 	// lastPacked holds, by peer name, the prefix of its latest row with a packed route.
 	lastPacked map[string]netip.Prefix
-	// fallbacks holds the peers' keys whose revocation the router ignored at the start of the dump.
-	fallbacks map[fallbackRequest]bool
+	// fallbacks holds the peers from which the router declined BGPsec at the start of the dump. It still sends them signed routes.
+	fallbacks map[string]bool
 }
 
 // NewTableChecker returns a checker for a dump of router.
@@ -73,7 +72,7 @@ func NewTableChecker(history *History, expectation *Expectation, router *invento
 		pathChecker: newPathChecker(history, router, verifier), expectation: expectation,
 		table:       Table{Router: router.Name, Exported: map[string][]byte{}, Received: map[string][]byte{}},
 		reachedBits: make([]uint64, len(expectation.entries)/64+1), reachedOthers: map[netip.Prefix]bool{},
-		lastPacked: map[string]netip.Prefix{}, fallbacks: map[fallbackRequest]bool{},
+		lastPacked: map[string]netip.Prefix{}, fallbacks: map[string]bool{},
 	}
 	c.table.PackedBest = make([]byte, len(expectation.compared))
 	for _, peer := range history.peers[router.Name] {
@@ -102,10 +101,9 @@ func (c *TableChecker) AddRecord(record *transition.Record) {
 	case transition.KindSession:
 		c.sessions[event.Peer] = new(*event)
 	case transition.KindFallback:
-		c.fallbacks[fallbackRequest{event.Peer, event.Key}] = true
+		c.fallbacks[event.Peer] = true
 	case transition.KindSigningKey:
 		c.table.IsSigning = !event.Key.SKI.IsZero()
-		c.table.SigningKey = event.Key
 	case transition.KindRoute, transition.KindBest:
 		c.evaluateRow(&record.Route, record.Kind == transition.KindBest)
 	case transition.KindEnd:
@@ -155,7 +153,7 @@ func (c *TableChecker) evaluateRow(route *transition.Route, isBest bool) {
 // wasSentSigned also covers a route that was delivered but rejected by RFC 6811.
 func (c *TableChecker) wasSentSigned(route *transition.Route) bool {
 	if route.State != model.RouteOriginInvalid {
-		return route.State == model.RouteValid
+		return isVerified(route.State)
 	}
 	if len(route.Hops) > 0 {
 		return !route.Hops[0].SKI.IsZero()
@@ -164,21 +162,15 @@ func (c *TableChecker) wasSentSigned(route *transition.Route) bool {
 	return session != nil && session.BGPsec
 }
 
-func (c *TableChecker) checkRevocations(received *transition.Route, isBest bool) {
-	route := received
+func (c *TableChecker) checkRevocations(route *transition.Route, isBest bool) {
 	c.findings.Counts[P4].Checked++
-	if route.State == model.RouteUnsigned && c.hasPeerHop(route) && c.fallbacks[fallbackRequest{route.Peer, getKeyID(route.Hops[0])}] {
-		earlier := *route
-		earlier.Hops = route.Hops[1:]
-		route = &earlier
-	}
 	switch index := c.findOverdueHop(route, c.startedAt); {
 	case index < 0:
 	case c.view.Fresh:
 		c.addViolation(P4, "route from %s still uses key %s of AS%d, revoked more than two cycles ago",
 			route.Peer, route.Hops[index].SKI, route.Hops[index].ASN)
 	case isBest:
-		c.countCutOffRoute(received)
+		c.countCutOffRoute(route)
 	}
 }
 
@@ -196,7 +188,8 @@ func (c *TableChecker) recordExports(best *transition.Route, offset int32) {
 		if peer.ASN == c.router.ASN {
 			hops = best.Hops
 		}
-		isSigned := best.State != model.RouteUnsigned && session != nil && session.BGPsec
+		isSigned := best.State != model.RouteUnsigned && session != nil && (session.BGPsec || c.fallbacks[peer.Name]) &&
+			(best.State != model.RouteRetired || session.Relay)
 		binary.BigEndian.PutUint16(c.table.Exported[peer.Name][offset:], computeFingerprint(hops, isSigned))
 	}
 }

@@ -158,22 +158,16 @@ func TestTables(t *testing.T) {
 	}
 }
 
-func TestDumpExemptsThePeerHopOnlyDuringItsFallback(t *testing.T) {
-	for _, hasFallback := range []bool{false, true} {
+func TestDumpHasNoRetiredRouteAfterTwoCycles(t *testing.T) {
+	for second, isPermitted := range map[int]bool{200: true, 500: false} {
 		l := newTestLab()
 		l.revokeKey(110, l.oldKey)
-		history, now := l.buildHistory(), makeTime(500)
+		history, now := l.buildHistory(), makeTime(second)
 		route := l.signRoute(l.oldKey, l.originKey)
-		route.State = model.RouteUnsigned
-		records := []transition.Record{{Kind: transition.KindView, Event: *l.addView(500, []*testKey{l.originKey})}}
-		if hasFallback {
-			records = append(records, transition.Record{Kind: transition.KindFallback, Event: transition.Event{Peer: "r2", Key: l.oldKey.KeyID}})
-		}
+		route.State = model.RouteRetired
 		c := NewTableChecker(history, NewExpectation(history, l.traceCauses(history), now), history.routers["r3"], NewVerifier(1))
-		for _, record := range append(records, transition.Record{Kind: transition.KindRoute, Route: route}) {
-			record.Time = now
-			c.AddRecord(&record)
-		}
-		assert.Equal(t, hasFallback, len(c.findings.Violations) == 0, "violations: %v", c.findings.Violations)
+		c.AddRecord(&transition.Record{Kind: transition.KindView, Time: now, Event: *l.addView(second, []*testKey{l.originKey})})
+		c.AddRecord(&transition.Record{Kind: transition.KindRoute, Time: now, Route: route})
+		assert.Equal(t, isPermitted, len(c.findings.Violations) == 0, "violations: %v", c.findings.Violations)
 	}
 }

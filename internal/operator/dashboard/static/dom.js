@@ -70,7 +70,7 @@ export const createNote = (text, style = "muted") => createElement("p", { class:
 const stateStyles = new Map(Object.entries({
   ok: ["valid", "verified", "fresh", "signing", "done", "active"],
   warning: ["stale", "pending", "unknown-key", "warning", "no key", "preempted", "frozen", "overridden", "draining", "revoking", "exposed",
-    "filtered", "fallback", "unconfirmed"],
+    "filtered", "retired", "retired-key", "fallback", "unconfirmed"],
   error: ["invalid", "bad-signature", "withdrawn-key", "expired", "critical", "unreachable", "overdue", "emergency",
     "quarantined", "revoked",
     "not-attested", "revoked key", "missed revocation", "key still in use"],

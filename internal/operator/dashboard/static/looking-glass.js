@@ -8,18 +8,14 @@ const hopExplanations = {
   "bad-signature": "The signature does not match the path",
   "not-attested": "The signature does not cover this prefix",
   "unknown-key": "The view has no such key for this AS",
+  "retired-key": "Signed with a key that a scheduled rollover has just revoked",
   "withdrawn-key": "The key was revoked or has expired",
   "unsigned": "No signature reached this router",
 };
 const stateExplanations = {
   valid: "Every hop verifies in a fresh view.",
   stale: "Every hop verifies, but the view is stale.",
-};
-const fallbackCauses = {
-  key_unavailable: "it cannot get a view that decides on that key",
-  drain_stalled: "the peer did not re-sign them during a rollover",
-  key_retired: "the peer still used that key after a scheduled rollover",
-  peer_key_revoked: "the peer signs with a key that the view does not hold",
+  retired: "Every hop verifies, one under a key that a scheduled rollover has revoked. The route goes unless it is re-signed within 1.5 cycles of that.",
 };
 
 const [routerInput, prefixInput] = [getElement("route-router"), getElement("route-prefix")];
@@ -32,12 +28,9 @@ function createHop({ asn, count, ski, result }) {
 // explainUnsigned gives only the causes that the router knows.
 function explainUnsigned(route, { bgpsec, bgpsec_peers: bgpsecPeers = [], fallbacks = [] }) {
   if (!bgpsec) return "This router does not run BGPsec.";
-  const fallback = fallbacks.find(({ peer, key, whole_session: isWholeSession }) =>
-    peer === route.peer && (isWholeSession || route.as_path.includes(key.asn)));
-  if (fallback) {
-    const routes = fallback.whole_session ? "all routes unsigned, because of" : "unsigned routes in place of those under";
-    return `Fallback: this router asked ${route.peer} for ${routes} key ${fallback.key.ski.slice(0, 12)} of AS${fallback.key.asn}: `
-      + `${fallbackCauses[fallback.reason] ?? fallback.reason}.`;
+  const key = fallbacks.find(({ peer }) => peer === route.peer)?.key;
+  if (key) {
+    return `Fallback: this router asked ${route.peer} for unsigned routes, because it cannot get key ${key.ski.slice(0, 12)} of AS${key.asn}.`;
   }
   if (!bgpsecPeers.includes(route.peer)) return `The session with ${route.peer} has no BGPsec.`;
   return `${route.peer} sent it without signatures: it or an earlier router does not sign, or is in fallback.`;

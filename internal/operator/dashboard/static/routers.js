@@ -52,7 +52,7 @@ const columns = [
   ["Due (UTC)", ({ key }) => key?.dueAt && key.dueInSeconds, (_, { key }) => createDueTime(key)],
   ["View", (router) => getView(router)?.age_seconds, (age, router) => [createBadge(getView(router).state), ` ${formatSeconds(age)}`]],
   ["Sessions", (router) => router.status?.synchronized_peer_count, (count, { status }) => `${count} of ${status.peer_count}`],
-  ["Signed", ({ status }) => status && status.routes.best.valid + status.routes.best.stale, formatNumber],
+  ["Signed", ({ status }) => status && status.routes.best.valid + status.routes.best.stale + status.routes.best.retired, formatNumber],
   ["Unsigned", (router) => router.status?.routes.best.unsigned, formatNumber],
   ["Pending", (router) => router.status?.routes.received.pending, formatNumber],
   ["Invalid", (router) => router.status?.routes.received.invalid, formatNumber],

@@ -22,7 +22,7 @@ export function renderTotals(model) {
   const { keys, routers, signers, topology } = model;
   const omissions = findOmissions(model);
   const sumRoutes = (state) => sumValues(routers, (router) => router.status?.routes.best[state]);
-  const signedCount = sumRoutes("valid") + sumRoutes("stale");
+  const signedCount = sumRoutes("valid") + sumRoutes("stale") + sumRoutes("retired");
   const learnedCount = signedCount + sumRoutes("unsigned");
   const overdueCount = countMatches(keys, (key) => key.overdue);
   const describeFraction = (count, total, suffix = "") =>

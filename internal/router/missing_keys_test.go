@@ -1,0 +1,128 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router/fallback"
+	"pathseal.example/pathseal/internal/rpki/rtr"
+)
+
+func listKeyIDs(keys []*testKey) (ids []model.KeyID) {
+	for _, key := range keys {
+		ids = append(ids, key.getID())
+	}
+	return slices.SortedFunc(slices.Values(ids), model.KeyID.Compare)
+}
+
+func (p *testPeer) sendMissingKeys(keys ...*testKey) {
+	p.sendAndWait(fallback.AppendMissingKeys(nil, nil, listKeyIDs(keys)))
+}
+
+func (p *testPeer) waitForMissingKeys(expected ...*testKey) {
+	p.t.Helper()
+	waitForValue(p.t, "missing keys", fmt.Sprint(listKeyIDs(expected)), func() string {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return fmt.Sprint(p.missingKeys.ListKeys())
+	})
+}
+
+// startSigner returns a router with routes 0 and 1, of which only the first is under originKey.
+func startSigner(t *testing.T, cycle time.Duration) (h *harness, upstream, downstream, legacy *testPeer) {
+	h = newHarness(t, cycle)
+	h.peerFeatures = bgp.FeatureMissingKeys
+	upstream, downstream, legacy = h.startFabric()
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(1, 2, h.upstreamKey)
+	downstream.waitForRoutes(2, h.key)
+	return h, upstream, downstream, legacy
+}
+
+func TestRouterNamesRevokedKeysAndRetiredOnesAfterTheirPeriod(t *testing.T) {
+	h, upstream, downstream, _ := startSigner(t, 2*time.Second)
+	h.publishKeys(h.originKey, h.key)
+	downstream.waitForMissingKeys(h.upstreamKey)
+	revokedAt := time.Now()
+	h.retiredKeys = []rtr.RetiredKey{{KeyID: h.originKey.getID(), RevokedAt: revokedAt}}
+	h.publishKeys(h.key)
+	downstream.waitForMissingKeys(h.upstreamKey, h.originKey)
+	assert.Greater(t, time.Since(revokedAt), 2*time.Second)
+
+	// A new session starts with an empty set.
+	upstream.speaker.Close()
+	h.connectPeer(upstreamASN, true).waitForMissingKeys(h.upstreamKey, h.originKey)
+}
+
+func TestStaleRouterThatStopsSigningWithdrawsTheRoutesWhoseKeyItsPeerSawRevoked(t *testing.T) {
+	h, upstream, downstream, legacy := startSigner(t, 2*time.Second)
+	newKey := newTestKey(t, originASN)
+	h.publishKeys(h.originKey, newKey, h.upstreamKey)
+	downstream.sendMissingKeys(h.originKey)
+	legacy.sendMissingKeys(h.originKey)
+	for _, peer := range []*testPeer{downstream, legacy} {
+		peer.waitForRoutes(1, nil)
+		assert.Empty(t, peer.getRoute(0).message)
+	}
+	assert.Equal(t, viewStale, h.getStatus().View.State)
+
+	upstream.announceRoutes(0, 1, newKey, h.upstreamKey)
+	downstream.waitForRoutes(2, nil)
+	legacy.waitForRoutes(2, nil)
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	downstream.waitForRoutes(1, nil)
+	legacy.waitForRoutes(1, nil)
+
+	// A fresh view vouches for the key again.
+	waitForValue(t, "route 0 received", true, func() bool {
+		h.publishKeys(h.originKey, h.upstreamKey)
+		return downstream.getRoute(0).message != ""
+	})
+}
+
+func TestStaleRouterKeepsSigningTheRoutesUnderAMissingKey(t *testing.T) {
+	h, upstream, downstream, _ := startSigner(t, 2*time.Second)
+	downstream.sendMissingKeys(h.originKey)
+	waitForValue(t, "view state", viewStale, func() string { return h.getStatus().View.State })
+	upstream.announceRoutes(2, 3, h.originKey, h.upstreamKey)
+	downstream.waitForRoutes(3, h.key)
+	assert.Equal(t, api.BestCounts{Stale: 3}, h.getStatus().Routes.Best)
+}
+
+func TestCutOffRouterStopsSigningWithAKeyThatAPeerNamesUntilAViewRefutesThat(t *testing.T) {
+	h, _, downstream, _ := startSigner(t, time.Hour)
+	downstream.sendMissingKeys(h.key, h.originKey)
+	downstream.waitForRoutes(1, nil)
+	assert.Empty(t, downstream.getRoute(0).message, "route 0 has a revoked earlier hop")
+	assert.Zero(t, h.getStatus().SigningSKI)
+
+	h.publishKeys(h.originKey, h.upstreamKey, h.key)
+	downstream.waitForRoutes(2, h.key)
+}
+
+func TestMalformedListOfMissingKeysEndsTheSession(t *testing.T) {
+	_, _, downstream, _ := startSigner(t, time.Hour)
+	session := readField(downstream, &downstream.session)
+	downstream.send(bgp.AppendExtension(nil, bgp.SubtypeMissingKeys, []byte{1}))
+	<-session.Done()
+	require.ErrorAs(t, session.Err(), new(*bgp.Notification))
+}
+
+func TestRevokedKeyOfThePeerIsRejected(t *testing.T) {
+	h, upstream, downstream, _ := startSigner(t, 2*time.Second)
+	h.publishKeys(h.originKey, h.key)
+	upstream.announceRoutes(2, 3, h.originKey, h.upstreamKey)
+	upstream.sendEndOfRIB()
+	downstream.waitForRoutes(0, nil)
+	waitForValue(t, "view state", viewStale, func() string { return h.getStatus().View.State })
+	assert.Equal(t, api.ReceivedCounts{Invalid: 3}, h.getReceived())
+	assert.Equal(t, 1, readField(upstream, &upstream.sessionCount))
+}

@@ -1,0 +1,28 @@
+# One fallback, and retirement as a label
+
+## Problem
+
+v0.3.0 repaired every key that a router lacked by having a peer strip signatures: [per key](unsigned-fallback.md), for [four reasons](retired-keys.md).
+Stripping hides revoked keys, so five key lists, rechecks and a delay of the first table compensated, and known issues 39, 200, 355 and 425 remained.
+With the relay, keys reach every router that routes reach, so almost nothing is left to repair.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| When to strip | Only under a stale view, for the whole session | After a refresh timeout, as before: a slow cache would downgrade a session, and a fresh router could use a standard peer's revoked routes (39). The price is an emergency with a new key behind a router that is cut off but still fresh: up to two cycles without those routes, instead of 3 s. |
+| The state `retired` | Derived: the key stays in the snapshot, and the table stores the route as valid | A stored state: all 8 bits of a route's flags are in use, and each test for "valid" in selection, re-signs and policy would need the second case. The derived label changes in one transaction and cannot change a rank. |
+| Counting retired routes | A scan of the key's scope per status query, only while such a route exists | Counters: three in-place re-sign paths would have to maintain them. |
+| A retired key that the view never held | The revocation's public key, or else recovery from a signature and the SKI | |
+| When an outdated predecessor goes | When a view or the fallback decides. Without a fallback, two cycles after the change, and only if the key is still unknown. | A timer of two refresh timeouts with suspensions and extensions: it fired under load, and lost routes. |
+| A peer names the router's own key | Stop signing unless a refresh refutes it within the refresh timeout | Only under a stale view: the signer would be unreachable for two cycles. At once: any peer could downgrade a healthy router. |
+| Passing a peer's list on | No | One peer could then withdraw routes that stale routers exchange with each other. |
+| A stalled peer | ROUTE-REFRESH at doubling intervals | Every stall timeout: a held drain stalls every router downstream too, and each refresh signs a whole table. |
+| A fallback with an import policy that rejects unsigned routes | None | It now affects the whole session, so it would lose all of that peer's routes to gain a few. |
+| A fallback during the restart deferral | Restart the session before any UPDATE is sent, which leaves the peer's retention alone | An early End-of-RIB per peer, which cost the first peer the others' routes (200). |
+
+A v0.3.0 neighbour is offered none of the deleted feature bits, and so treats the router as a standard peer with graceful restart.
+
+## Found on the way
+
+Routes that a router withheld while it did not sign were not advertised when it signed again. `TestCutOffRouterStopsSigningWithAKeyThatAPeerNamesUntilAViewRefutesThat` covers that.
