@@ -1,0 +1,152 @@
+package federation
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	keymodel "pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/simulation/scenario"
+)
+
+const (
+	samplesPerCycle = 4
+	// idleSampleInterval applies while no step is in effect.
+	idleSampleInterval = time.Hour
+	keyLifetime        = 30 * 24 * time.Hour
+	stateFresh         = "fresh"
+)
+
+// sample is what one router showed.
+type sample struct {
+	status api.RouterStatus
+	// bestRoutes holds the best route to the first prefix of each network, by ASN.
+	bestRoutes map[uint32]api.Route
+}
+
+// monitorRouters compares the routers with the model for the rest of the run.
+func (f *federation) monitorRouters() {
+	for sampledAt := time.Now(); ; time.Sleep(f.cycle / samplesPerCycle) {
+		if f.activeStepCount > 0 || f.scenario.MinDuration == 0 || time.Since(sampledAt) > idleSampleInterval {
+			sampledAt = time.Now()
+			f.checkRouters()
+		}
+	}
+}
+
+func (f *federation) checkRouters() {
+	startedAt, samples := time.Now(), map[string]*sample{}
+	var group sync.WaitGroup
+	for _, description := range f.lab.Nodes {
+		n := f.nodes[description.ID]
+		if n.isRunning() && n.HasAuditedStatus() {
+			group.Go(func() { f.recordStatus(n) })
+		}
+		if n.Role == identity.RoleRouter {
+			group.Go(func() { samples[n.Name] = f.sampleRouter(n, startedAt) })
+		}
+	}
+	group.Wait()
+	if f.scenario.Profile == scenario.ProfileUnrestricted {
+		for _, router := range f.listNodes(identity.RoleRouter) {
+			for _, network := range f.lab.Networks {
+				f.checkForwardingPath(router.Name, network.ASN, samples, startedAt)
+			}
+		}
+	}
+}
+
+// recordStatus gives the audit and the model what n shows its operator.
+func (f *federation) recordStatus(n *node) {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	status, err := f.lab.FetchStatus(ctx, n.Node)
+	status.RevokedKeys = slices.DeleteFunc(status.RevokedKeys, func(id keymodel.KeyID) bool { return !f.model.revocations[id.SKI].IsZero() })
+	for _, id := range status.RevokedKeys {
+		f.model.addRevocation(id.SKI)
+	}
+	if err == nil && (status.ViewState != "" || len(status.RevokedKeys) > 0) {
+		if err := f.lab.AppendStatus(status); err != nil {
+			f.addFinding("simulator_error", "%v", err)
+		}
+	}
+}
+
+// sampleRouter returns nil if router does not answer.
+func (f *federation) sampleRouter(router *node, startedAt time.Time) *sample {
+	s := &sample{bestRoutes: map[uint32]api.Route{}}
+	if f.fetchJSON(router, api.PathRouterStatus, &s.status) != nil {
+		return nil
+	}
+	f.checkKeyAge(router, s.status.SigningSKI)
+	if s.status.View.State == stateFresh {
+		f.checkRevokedKeys(router, startedAt)
+	}
+	for _, network := range f.lab.Networks {
+		var detail api.RouteDetail
+		if f.scenario.Profile == scenario.ProfileUnrestricted {
+			_ = f.fetchJSON(router, api.PathRoutes+"?prefix="+getPrefix(network.ASN, 0).String(), &detail) // There is no route then.
+		}
+		for _, route := range detail.Routes {
+			if route.Best {
+				s.bestRoutes[network.ASN] = route
+			}
+		}
+	}
+	return s
+}
+
+func (f *federation) checkKeyAge(router *node, ski keymodel.SKI) {
+	uses := f.model.signingKeys[router]
+	if ski.IsZero() {
+		return
+	} else if index := slices.IndexFunc(uses, func(use keyUse) bool { return use.ski == ski }); index < 0 {
+		f.model.signingKeys[router] = append(uses, keyUse{ski, time.Now()})
+	} else if age := time.Since(uses[index].startedAt); age > keyLifetime {
+		f.addFinding("key_overdue", "%s has signed with %s for %v", router.Name, ski, age)
+	}
+}
+
+// holdsKey reports whether the view of router holds ski.
+func (f *federation) holdsKey(router *node, ski keymodel.SKI) (isHeld bool, err error) {
+	var usage api.KeyUsage
+	err = f.fetchJSON(router, api.PathKeyUsage+"?ski="+ski.String(), &usage)
+	return len(usage.ASNs) > 0, err
+}
+
+// checkRevokedKeys requires that a view that was fresh at startedAt lacks each overdue key.
+func (f *federation) checkRevokedKeys(router *node, startedAt time.Time) {
+	process := router.process
+	for _, ski := range slices.SortedFunc(maps.Keys(f.model.revocations), func(a, b keymodel.SKI) int { return bytes.Compare(a[:], b[:]) }) {
+		if !f.model.isOverdue(ski, startedAt) {
+			continue
+		}
+		if isHeld, _ := f.holdsKey(router, ski); isHeld && router.process == process {
+			f.addFinding("revoked_key_valid", "the fresh view of %s holds %s, revoked at %v", router.Name, ski, f.model.revocations[ski].Sub(f.startedAt))
+		}
+	}
+}
+
+// checkForwardingPath follows the best routes from a router with a fresh view. None may be under an overdue key,
+// even if a later hop has removed the signatures.
+func (f *federation) checkForwardingPath(origin string, asn uint32, samples map[string]*sample, startedAt time.Time) {
+	if samples[origin] == nil || samples[origin].status.View.State != stateFresh {
+		return
+	}
+	var path []string
+	for name := origin; samples[name] != nil && !slices.Contains(path, name); name = samples[name].bestRoutes[asn].Peer {
+		path = append(path, name)
+		route := samples[name].bestRoutes[asn]
+		for _, hop := range route.Hops {
+			if f.model.isOverdue(hop.SKI, startedAt) && route.State != "unsigned" {
+				f.addFinding("revoked_route_used", "the path %v to AS%d ends in a %s route under the revoked key %s of AS%d",
+					path, asn, route.State, hop.SKI, hop.ASN)
+			}
+		}
+	}
+}

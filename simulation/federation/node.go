@@ -1,0 +1,191 @@
+package federation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/operator/cli"
+	"pathseal.example/pathseal/simulation/scenario"
+	"pathseal.example/pathseal/simulation/virtual"
+)
+
+const (
+	requestTimeout = 5 * time.Second
+	// restartDelay and stopTimeout are those of a service manager.
+	restartDelay = 10 * time.Second
+	stopTimeout  = 90 * time.Second
+)
+
+// node is a daemon with its machine. Faults may overlap, and it runs again when the last one ends.
+type node struct {
+	*inventory.Node
+	machine                     *virtual.Machine
+	dataDirectory, keyDirectory string
+	// process is nil while the node is down.
+	process               *virtual.Process
+	downCount, pauseCount int
+	// initialStatus is a router's status at the first convergence.
+	initialStatus *api.RouterStatus
+}
+
+func getPrefix(asn uint32, index int) netip.Prefix {
+	return netip.PrefixFrom(netip.AddrFrom4([4]byte{20, byte(asn), byte(index), 0}), 24)
+}
+
+func (f *federation) addNode(description *inventory.Node) error {
+	n := &node{Node: description, dataDirectory: f.lab.ResolvePath(description.DataDirectory)}
+	if n.Role == identity.RoleCA {
+		n.keyDirectory = f.lab.ResolvePath(inventory.GetNetworkDirectory(n.ASN))
+	}
+	if n.Standby {
+		if err := f.separateKeyDirectory(n); err != nil {
+			return err
+		}
+	}
+	n.machine = f.world.NewMachine(n.ID, n.dataDirectory, n.keyDirectory)
+	f.nodes[n.ID] = n
+	for _, address := range []string{n.APIAddress, n.ProtocolAddress} {
+		f.world.Routes[address] = virtual.Route{Machine: n.machine, Address: address}
+	}
+	return n.machine.FlushDisk()
+}
+
+// separateKeyDirectory gives a standby CA its own copy of the files that it shares with the first CA in a lab.
+func (f *federation) separateKeyDirectory(n *node) error {
+	shared, configPath := inventory.GetNetworkDirectory(n.ASN), f.lab.ResolvePath(n.ConfigFile)
+	files, readErr := readFiles(n.keyDirectory)
+	text, configErr := os.ReadFile(configPath)
+	n.keyDirectory += "-standby"
+	text = bytes.ReplaceAll(text, []byte(shared+"/"), []byte(shared+"-standby/"))
+	return errors.Join(readErr, configErr, writeFiles(n.keyDirectory, files), os.WriteFile(configPath, text, 0o600))
+}
+
+func (f *federation) listNodes(role identity.Role) (nodes []*node) {
+	for _, description := range f.lab.ListNodes(role) {
+		nodes = append(nodes, f.nodes[description.ID])
+	}
+	return nodes
+}
+
+func (f *federation) listMemberCAs(asn uint32) []*node {
+	return []*node{f.nodes[fmt.Sprint("ca:", asn)], f.nodes[fmt.Sprintf("ca:%d-standby", asn)]}
+}
+
+func (n *node) isRunning() bool { return n.process != nil && n.pauseCount == 0 }
+
+func (f *federation) fetchJSON(n *node, path string, output any) error {
+	if !n.isRunning() {
+		return fmt.Errorf("%s is not running", n.ID)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	return f.lab.Get(ctx, n.Node, path, output)
+}
+
+// fetchFromActiveCA is fetchJSON at whichever CA of network asn holds the lease.
+func (f *federation) fetchFromActiveCA(asn uint32, path string, output any) (active *node, err error) {
+	for _, ca := range f.listMemberCAs(asn) {
+		fetchErr := f.fetchJSON(ca, path, output)
+		if fetchErr == nil {
+			return ca, nil
+		}
+		err = errors.Join(err, fetchErr)
+	}
+	return nil, err
+}
+
+// startNode starts the daemon unless it runs or a fault keeps it down.
+func (f *federation) startNode(n *node) {
+	if n.process != nil || n.downCount > 0 {
+		return
+	}
+	var output bytes.Buffer
+	n.machine.PowerOn()
+	process := n.machine.Start(func(ctx context.Context) {
+		cli.Execute(ctx, []string{string(n.Role), "run", "--config", f.lab.ResolvePath(n.ConfigFile)}, &output, &output)
+	})
+	n.process = process
+	if n.pauseCount > 0 {
+		process.Pause()
+	}
+	go func() {
+		if <-process.Exited; n.process != process || n.downCount > 0 {
+			return
+		}
+		n.process = nil
+		if n.machine.WallClockOffset == 0 {
+			f.addFinding("process_exited", "%s: %s", n.ID, strings.TrimSpace(output.String()))
+		}
+		time.Sleep(restartDelay)
+		f.startNode(n)
+	}()
+}
+
+// stopNode keeps n down until the matching releaseNode.
+func (n *node) stopNode(action scenario.Action) (err error) {
+	n.downCount++
+	process := n.process
+	if action == scenario.ActionPowerLoss {
+		err = n.machine.PowerOff()
+	} else if process != nil {
+		if action == scenario.ActionStop {
+			process.Terminate()
+			select {
+			case <-process.Exited:
+			case <-time.After(stopTimeout):
+			}
+		}
+		process.Kill()
+	}
+	n.process = nil
+	return err
+}
+
+func (f *federation) releaseNode(n *node) {
+	n.downCount--
+	f.startNode(n)
+}
+
+// replaceDisk gives the stopped node the files of backup, in the way that disk names.
+func (n *node) replaceDisk(disk string, backup map[string][]byte) error {
+	if disk == "" {
+		return nil
+	}
+	current, err := readFiles(n.dataDirectory)
+	for name := range current {
+		if _, isKept := backup[name]; !isKept || disk != scenario.DiskRolledBack {
+			err = errors.Join(err, os.Remove(filepath.Join(n.dataDirectory, name)))
+		}
+	}
+	return errors.Join(err, writeFiles(n.dataDirectory, backup), n.machine.FlushDisk())
+}
+
+// readFiles returns the regular files below directory, by relative path. No virtual time passes, so it is a snapshot.
+func readFiles(directory string) (map[string][]byte, error) {
+	files := map[string][]byte{}
+	return files, fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			files[name], err = os.ReadFile(filepath.Join(directory, name))
+		}
+		return err
+	})
+}
+
+func writeFiles(directory string, files map[string][]byte) (err error) {
+	for name, content := range files {
+		path := filepath.Join(directory, name)
+		err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600))
+	}
+	return err
+}

@@ -1,0 +1,159 @@
+package federation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"pathseal.example/pathseal/internal/lab/audit/checker"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/simulation/scenario"
+)
+
+// judgeFinalState runs after the last step.
+func (f *federation) judgeFinalState() error {
+	if f.scenario.CanLoseWrites() {
+		time.Sleep(3 * f.cycle)
+		if err := f.recoverIfNeeded(); err != nil {
+			return err
+		}
+	}
+	conditions := f.waitForConvergence()
+	// A caller that the faults have made back off, or a cache without push, has had its turn after this.
+	time.Sleep(f.cycle + f.cycle/10)
+	if len(conditions) == 0 {
+		conditions = f.waitForConvergence()
+	}
+	f.checkRouters()
+	if len(conditions) > 0 {
+		f.addFinding("not_converged", "%v after the last fault: %s", convergenceCycleCount*f.cycle, strings.Join(conditions, "; "))
+	} else {
+		f.checkDecisions()
+	}
+	if f.scenario.Profile == scenario.ProfileRotations {
+		f.checkRotations()
+	}
+	if f.scenario.IsAuditable() {
+		f.runAudit()
+	}
+	return nil
+}
+
+// recoverIfNeeded does what the alarms ask for after a loss of most disks.
+func (f *federation) recoverIfNeeded() error {
+	for _, replica := range f.listNodes(identity.RoleRepo) {
+		var status api.RepoStatus
+		var health struct{ Alarms []struct{ Code string } }
+		_, _ = f.fetchJSON(replica, api.PathRepoStatus, &status), f.fetchJSON(replica, daemon.HealthPath, &health)
+		if status.Reason != "" || slices.Contains(health.Alarms, struct{ Code string }{"repo_rolled_back"}) {
+			return f.recoverRepository("final recovery", scenario.Step{}, nil)
+		}
+	}
+	return nil
+}
+
+// waitForConvergence returns the conditions that are unmet after convergenceCycleCount cycles.
+func (f *federation) waitForConvergence() (conditions []string) {
+	for startedAt := time.Now(); time.Since(startedAt) < convergenceCycleCount*f.cycle; time.Sleep(time.Second + time.Since(startedAt)/5) {
+		conditions = nil
+		for _, description := range f.lab.Nodes {
+			if err := f.checkConvergence(f.nodes[description.ID]); err != nil {
+				conditions = append(conditions, fmt.Sprint(description.ID, ": ", err))
+			}
+		}
+		if len(conditions) == 0 {
+			break
+		}
+	}
+	return conditions
+}
+
+func (f *federation) checkConvergence(n *node) error {
+	if n.Role != identity.RoleRouter {
+		return f.fetchJSON(n, daemon.ReadyPath, nil)
+	}
+	var status api.RouterStatus
+	switch err := f.fetchJSON(n, api.PathRouterStatus, &status); {
+	case err != nil:
+		return err
+	case status.SynchronizedPeerCount < status.PeerCount || status.QueuedCount > 0 || status.Routes.Received.Pending > 0:
+		return fmt.Errorf("%d of %d sessions are synchronized, %d prefixes queued and %d routes pending",
+			status.SynchronizedPeerCount, status.PeerCount, status.QueuedCount, status.Routes.Received.Pending)
+	case n.initialStatus != nil && status.Routes.Best != n.initialStatus.Routes.Best:
+		return fmt.Errorf("the best routes are %+v, expected %+v", status.Routes.Best, n.initialStatus.Routes.Best)
+	case !n.Signing:
+		return nil
+	}
+	keys, err := f.fetchRolloverStatus(n)
+	switch {
+	case err != nil:
+		return err
+	case keys.Quarantined: // A fault has made the rollover after the quarantine fail.
+		f.startRollover(n)
+		return fmt.Errorf("the quarantine has not ended")
+	case status.View.State != stateFresh:
+		return fmt.Errorf("the view is %s", status.View.State)
+	case keys.Current != nil:
+		return fmt.Errorf("the rollover is in phase %s: %s", keys.Current.Phase, keys.Current.WaitReason)
+	case status.SigningSKI.IsZero() || status.SigningSKI != keys.ActiveSKI || !keys.StandbyStaged:
+		return fmt.Errorf("it signs with %s, the active key is %s, and standby_staged is %t", status.SigningSKI, keys.ActiveSKI, keys.StandbyStaged)
+	case len(status.View.Fallbacks) > 0 || status.Routes.Received.Invalid > 0:
+		return fmt.Errorf("%d fallbacks are in effect and %d routes invalid", len(status.View.Fallbacks), status.Routes.Received.Invalid)
+	}
+	return nil
+}
+
+// checkDecisions compares the converged federation with the model.
+func (f *federation) checkDecisions() {
+	for _, router := range f.listNodes(identity.RoleRouter) {
+		if !router.Signing {
+			continue
+		}
+		for _, ski := range f.model.replacedKeys {
+			if isHeld, err := f.holdsKey(router, ski); isHeld || err != nil {
+				f.addFinding("rollover_lost", "the view of %s still holds %s, the old key of a durable rollover (error: %v)", router.Name, ski, err)
+			}
+		}
+		keys, err := f.fetchRolloverStatus(router)
+		if freeze := f.model.freeze; !freeze.isUncertain && (keys.Frozen != freeze.value || err != nil) {
+			f.addFinding("freeze_lost", "frozen is %t for %s, expected %t (error: %v)", keys.Frozen, router.Name, freeze.value, err)
+		}
+		var status api.RouterStatus
+		err = f.fetchJSON(router, api.PathRouterStatus, &status)
+		if roa := f.model.hasExtraROA; !roa.isUncertain && (!router.showsROA(status, roa.value) || err != nil) {
+			f.addFinding("roa_change_lost", "%s has %d ROAs and began with %d; the extra ROA is expected: %t (error: %v)",
+				router.Name, status.View.ROACount, router.initialStatus.View.ROACount, roa.value, err)
+		}
+	}
+}
+
+func (f *federation) checkRotations() {
+	for _, router := range f.listNodes(identity.RoleRouter) {
+		if keyCount := len(f.model.signingKeys[router]); router.Signing && keyCount < 3 {
+			f.addFinding("rotation_missed", "%s has signed with %d keys, expected at least 3", router.Name, keyCount)
+		}
+	}
+	if err := f.runCommand(time.Hour, nil, "key", "report", "--lab", f.lab.Directory); err != nil {
+		f.addFinding("not_compliant", "%v", err)
+	}
+}
+
+func (f *federation) runAudit() {
+	var report struct {
+		Violations []checker.Violation          `json:"violations"`
+		Exemptions map[string]checker.Exemption `json:"excused"`
+	}
+	err := f.runCommand(time.Hour, &report, "lab", "audit", f.lab.Directory)
+	for _, v := range report.Violations {
+		f.addFinding("audit_"+v.Promise.String(), "%s %s at %v: %s", v.Router, v.Prefix, v.Time.Sub(f.startedAt).Round(time.Millisecond), v.Cause)
+	}
+	if err != nil && len(report.Violations) == 0 {
+		f.addFinding("audit_error", "%v", err)
+	}
+	if count := report.Exemptions["gate_overridden"].LostPrefixCount; count > 0 && f.scenario.Profile == scenario.ProfileUnrestricted {
+		f.addFinding("scheduled_rollover_lost_route", "%d routes under a retired key were lost", count)
+	}
+}

@@ -1,0 +1,198 @@
+// Package scenario owns what the simulator runs: a small federation with timed commands and faults, their
+// generation from a seed, and the reduction of a failing scenario.
+package scenario
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/config"
+)
+
+// ReplicaCount is the number of replicas of a lab.
+const ReplicaCount = 5
+
+// Profile selects the faults and the rules of a scenario.
+type Profile string
+
+// The profiles.
+const (
+	// ProfilePromised stays within the assumptions and exceptions of docs/promises.md.
+	ProfilePromised Profile = "promised"
+	// ProfileUnrestricted adds disasters, and treats some documented exceptions as failures.
+	ProfileUnrestricted Profile = "unrestricted"
+	// ProfileRotations is ProfilePromised for 60 days, in which only the schedule starts rollovers.
+	ProfileRotations Profile = "rotations"
+)
+
+// Profiles lists the profiles.
+var Profiles = []Profile{ProfilePromised, ProfileUnrestricted, ProfileRotations}
+
+// Action is what a Step does.
+type Action string
+
+// The operator's commands. All name a Router, or the network through that router.
+const (
+	ActionRollover   Action = "rollover"    // Flags go to 'rollover start'
+	ActionQuarantine Action = "quarantine"  // a rollover follows after Duration
+	ActionRevoke     Action = "revoke"      // the key with which Router signs; Flags go to 'key revoke'
+	ActionCARollover Action = "ca_rollover" // of the trust anchor if Router is empty
+	ActionTakeover   Action = "takeover"
+	ActionFreeze     Action = "freeze"
+	ActionResume     Action = "resume"
+	ActionToggleROA  Action = "toggle_roa" // adds or removes a ROA of the first network, in the files of Nodes
+)
+
+// The faults. All act on Nodes for Duration.
+const (
+	ActionStop      Action = "stop"       // SIGTERM
+	ActionCrash     Action = "crash"      // SIGKILL
+	ActionPowerLoss Action = "power_loss" // also loses writes that were not flushed
+	ActionPause     Action = "pause"
+	ActionPartition Action = "partition"
+	ActionThrottle  Action = "throttle"
+	ActionClock     Action = "clock"
+	// ActionRecover runs 'repo recover' after applying Disk to the replicas other than Nodes, which it names in --without.
+	ActionRecover Action = "recover"
+)
+
+// Values of Step.Disk.
+const (
+	DiskWiped    = "wiped"
+	DiskRestored = "restored" // to new files
+	// DiskRolledBack restores the files in place, like a disk image.
+	DiskRolledBack = "rolled_back"
+)
+
+// Values of Step.Direction.
+const (
+	DirectionInbound  = "inbound"
+	DirectionOutbound = "outbound"
+)
+
+// Step is one command or fault. No step refers to another, so any subset of a scenario's steps is a scenario.
+type Step struct {
+	// At counts from the first convergence.
+	At config.Duration `json:"at"`
+	// Phase also makes the step wait until a rollover of Router has reached that phase.
+	Phase    string          `json:"phase,omitempty"`
+	Action   Action          `json:"action"`
+	Router   string          `json:"router,omitempty"`
+	Flags    []string        `json:"flags,omitempty"`
+	Nodes    []string        `json:"nodes,omitempty"`
+	Duration config.Duration `json:"duration,omitzero"`
+	Disk     string          `json:"disk,omitempty"`
+	BackupAt config.Duration `json:"backup_at,omitzero"`
+	// Scope is that of a lab's partition. An empty Direction means both.
+	Scope          string `json:"scope,omitempty"`
+	Direction      string `json:"direction,omitempty"`
+	BytesPerSecond int    `json:"bytes_per_second,omitempty"`
+	OffsetSeconds  int    `json:"offset_seconds,omitempty"`
+}
+
+// Router is a row of routers.csv.
+type Router struct {
+	Name    string `json:"name"`
+	ASN     uint32 `json:"asn"`
+	Signing bool   `json:"signing,omitempty"`
+}
+
+// Topology is the input of 'lab init --topology'.
+type Topology struct {
+	Routers []Router `json:"routers"`
+	// Relationships and Links are the rows of as-rel.txt and links.csv.
+	Relationships      []string `json:"relationships"`
+	Links              []string `json:"links"`
+	PrefixesPerNetwork int      `json:"prefixes_per_network"`
+}
+
+// Scenario determines a run completely.
+type Scenario struct {
+	Profile Profile `json:"profile"`
+	// Seed determines the keys, the latencies of disks and timers, and the order of goroutines.
+	Seed  uint64          `json:"seed"`
+	Cycle config.Duration `json:"cycle"`
+	// LabFlags go to 'lab init'.
+	LabFlags []string `json:"lab_flags"`
+	// MinDuration is how long the federation runs even if all steps have ended.
+	MinDuration config.Duration `json:"min_duration,omitzero"`
+	// IdleTimerSlack is the nodes' virtual.Machine.TimerSlack between steps.
+	IdleTimerSlack config.Duration `json:"idle_timer_slack,omitzero"`
+	Topology       Topology        `json:"topology"`
+	Steps          []Step          `json:"steps"`
+}
+
+// Parse reads the output of Format.
+func Parse(text []byte) (s Scenario, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	return s, decoder.Decode(&s)
+}
+
+// Format returns JSON with one step per line.
+func (s Scenario) Format() string {
+	var lines []string
+	for _, step := range s.Steps {
+		lines = append(lines, "\n  "+step.String())
+	}
+	s.Steps = nil
+	header, _ := json.Marshal(s) // No field can fail.
+	header = bytes.Replace(header, []byte(`"topology"`), []byte("\n \"topology\""), 1)
+	return fmt.Sprintf("%s\n \"steps\":[%s\n]}\n", bytes.TrimSuffix(header, []byte(`"steps":null}`)), strings.Join(lines, ","))
+}
+
+func (s Step) String() string {
+	text, _ := json.Marshal(s) // No field can fail.
+	return string(text)
+}
+
+// CountReplicas returns how many of Nodes are replicas.
+func (s Step) CountReplicas() int {
+	return len(slices.DeleteFunc(slices.Clone(s.Nodes), func(id string) bool { return !strings.HasPrefix(id, "replica:") }))
+}
+
+// CanLoseWrites reports whether the steps replace the disks of more replicas than the repository tolerates.
+func (s Scenario) CanLoseWrites() bool {
+	return slices.ContainsFunc(s.Steps, func(step Step) bool {
+		return step.Action == ActionRecover && (step.Disk != "" || len(step.Nodes) > 0) || step.Disk != "" && step.CountReplicas() > ReplicaCount/2
+	})
+}
+
+// IsAuditable reports whether the audit's assumptions hold: it needs every acknowledged write, and compares the
+// timestamps of routers and CAs.
+func (s Scenario) IsAuditable() bool {
+	return !s.CanLoseWrites() && !slices.ContainsFunc(s.Steps, func(step Step) bool {
+		return step.Action == ActionClock && step.CountReplicas() < len(step.Nodes)
+	})
+}
+
+// Finding is a violation of a rule.
+type Finding struct {
+	Rule string `json:"rule"`
+	// At counts from the first convergence.
+	At     time.Duration `json:"at"`
+	Detail string        `json:"detail"`
+}
+
+func (f Finding) String() string {
+	return fmt.Sprintf("%s at %v: %s", f.Rule, f.At.Round(time.Millisecond), f.Detail)
+}
+
+// Result is the outcome of a run.
+type Result struct {
+	// Findings holds the first finding of each rule.
+	Findings        []Finding     `json:"findings"`
+	VirtualDuration time.Duration `json:"virtual_duration"`
+	// AcknowledgedCount counts the commands that succeeded, and RevokedKeyCount the revocations that the model has checked.
+	AcknowledgedCount int `json:"acknowledged_count"`
+	RevokedKeyCount   int `json:"revoked_key_count"`
+}
+
+// ViolatesRule reports whether there is a finding for rule.
+func (r Result) ViolatesRule(rule string) bool {
+	return slices.ContainsFunc(r.Findings, func(f Finding) bool { return f.Rule == rule })
+}

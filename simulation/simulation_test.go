@@ -1,0 +1,118 @@
+// Package simulation runs the whole federation on virtual time. See docs/simulation.md.
+package simulation
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/simulation/scenario"
+	"pathseal.example/pathseal/simulation/simulator"
+)
+
+var (
+	profile      = flag.String("profile", string(scenario.ProfilePromised), "profile of TestNewSeeds: promised, unrestricted or rotations")
+	seedCount    = flag.Int("seeds", 0, "number of seeds that TestNewSeeds runs")
+	firstSeed    = flag.Uint64("seed", 0, "first seed of TestNewSeeds (default: a random one)")
+	scenarioPath = flag.String("scenario", "", "file that TestScenarioFile runs")
+	shouldReduce = flag.Bool("reduce", true, "reduce each failing scenario")
+	shouldKeep   = flag.Bool("keep", false, "keep the lab and the log of each run, other than those of a reduction")
+)
+
+// runTimeout ends a run in which virtual time has stopped. It is real time, and far above what a busy machine needs.
+const runTimeout = 15 * time.Minute
+
+var buildDirectory string
+
+var buildSimulator = sync.OnceValues(func() (simulator.Executable, error) { return simulator.Build(buildDirectory, nil) })
+
+func TestMain(m *testing.M) {
+	buildDirectory = testutil.Must(os.MkdirTemp("", "pathseal-simulator-"))
+	defer func() { _ = os.RemoveAll(buildDirectory) }()
+	m.Run()
+}
+
+func getSimulator(t *testing.T) simulator.Executable {
+	executable, err := buildSimulator()
+	require.NoError(t, err)
+	return executable
+}
+
+// runScenario calls inspect, unless it is nil, before it removes the run's directory.
+func runScenario(t *testing.T, s scenario.Scenario, inspect func(directory string)) scenario.Result {
+	executable, directory := getSimulator(t), testutil.Must(simulator.CreateDirectory())
+	ctx, cancel := context.WithTimeout(t.Context(), runTimeout+s.MinDuration.Duration()/50)
+	defer cancel()
+	result, err := executable.RunScenario(ctx, s, directory)
+	if inspect != nil {
+		inspect(directory)
+	}
+	if inspect == nil || !*shouldKeep {
+		require.NoError(t, os.RemoveAll(directory))
+	}
+	require.NoError(t, err)
+	return result
+}
+
+// requireNoFinding prints a reduced scenario if s fails.
+func requireNoFinding(t *testing.T, s scenario.Scenario) scenario.Result {
+	result := runScenario(t, s, func(directory string) {
+		if *shouldKeep {
+			t.Logf("the lab and the log are in %s", directory)
+		}
+	})
+	t.Logf("%d steps, %v of virtual time, %d acknowledged commands, %d revoked keys",
+		len(s.Steps), result.VirtualDuration.Round(time.Second), result.AcknowledgedCount, result.RevokedKeyCount)
+	if len(result.Findings) == 0 {
+		return result
+	}
+	if rule := result.Findings[0].Rule; *shouldReduce && s.MinDuration == 0 {
+		s = scenario.Reduce(s, func(candidate scenario.Scenario) bool {
+			candidateResult := runScenario(t, candidate, nil)
+			if candidateResult.ViolatesRule(rule) {
+				result = candidateResult
+			}
+			return candidateResult.ViolatesRule(rule)
+		})
+	}
+	for _, finding := range result.Findings {
+		t.Errorf("FINDING %s", finding)
+	}
+	t.Fatalf("save this scenario as FILE, and run it with 'make simulate SIMULATE=\"-scenario FILE -keep\"':\n%s", s.Format())
+	return result
+}
+
+func runSeeds(t *testing.T, profile scenario.Profile, first uint64, count int) {
+	for index := range uint64(count) {
+		t.Run(fmt.Sprintf("%s-%d", profile, first+index), func(t *testing.T) {
+			t.Parallel()
+			requireNoFinding(t, scenario.Generate(profile, first+index))
+		})
+	}
+}
+
+func TestNewSeeds(t *testing.T) {
+	if *seedCount == 0 || *scenarioPath != "" {
+		t.Skip("'make simulate' runs this test")
+	}
+	require.Contains(t, scenario.Profiles, scenario.Profile(*profile))
+	if *firstSeed == 0 {
+		*firstSeed = 1 + rand.Uint64N(1e9)
+	}
+	runSeeds(t, scenario.Profile(*profile), *firstSeed, *seedCount)
+}
+
+func TestScenarioFile(t *testing.T) {
+	if *scenarioPath == "" {
+		t.Skip("needs -scenario FILE")
+	}
+	requireNoFinding(t, testutil.Must(scenario.Parse(testutil.Must(os.ReadFile(*scenarioPath)))))
+}
