@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -115,4 +118,42 @@ func TestScenarioFile(t *testing.T) {
 		t.Skip("needs -scenario FILE")
 	}
 	requireNoFinding(t, testutil.Must(scenario.Parse(testutil.Must(os.ReadFile(*scenarioPath)))))
+}
+
+// fixedSeedCount is the number of seeds of each 'make test'.
+const fixedSeedCount = 12
+
+func TestFixedSeeds(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	runSeeds(t, scenario.ProfilePromised, 1, fixedSeedCount)
+}
+
+func TestScenarioDeterminesTheLog(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	var logs [2][]string
+	for index := range logs {
+		runScenario(t, scenario.Generate(scenario.ProfilePromised, max(*firstSeed, 2)), func(directory string) {
+			log := string(testutil.Must(os.ReadFile(filepath.Join(directory, simulator.LogFileName))))
+			log = regexp.MustCompile(`"pid":\d+`).ReplaceAllString(strings.ReplaceAll(log, directory, ""), "")
+			logs[index] = strings.Split(log, "\n")
+		})
+	}
+	require.Greater(t, len(logs[0]), 100)
+	require.Equal(t, logs[0], logs[1])
+}
+
+func TestVirtualHost(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	output, err := getSimulator(t).NewCommand(t.Context(), "-test.run=^TestHost", "-test.v", "-test.timeout=10m").CombinedOutput()
+	require.NoError(t, err, string(output))
+	require.Contains(t, string(output), "--- PASS: TestHost")
+}
+
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the simulator")
+	}
 }

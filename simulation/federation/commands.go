@@ -28,8 +28,7 @@ func (f *federation) sendCommand(output any, arguments ...string) bool {
 
 // runOperatorStep tells the model what was acknowledged. A command that fails may or may not take effect.
 func (f *federation) runOperatorStep(step scenario.Step, router *node, nodes []*node) error {
-	needsRouter := []scenario.Action{scenario.ActionRollover, scenario.ActionQuarantine, scenario.ActionRevoke, scenario.ActionTakeover}
-	if router == nil && slices.Contains(needsRouter, step.Action) {
+	if router == nil && (slices.Contains(scenario.KeyActions, step.Action) || step.Action == scenario.ActionTakeover) {
 		return fmt.Errorf("action %q needs a router", step.Action)
 	}
 	switch step.Action {
@@ -48,7 +47,10 @@ func (f *federation) runOperatorStep(step scenario.Step, router *node, nodes []*
 		if router != nil {
 			name = fmt.Sprint(router.ASN)
 		}
-		f.sendCommand(nil, "ca", "rollover", name, "--wait", "--staging", "1m")
+		if f.sendCommand(nil, "ca", "rollover", name, "--wait", "--staging", (f.cycle/5).String()) && slices.Contains(step.Flags, "--finish") {
+			time.Sleep(f.cycle)
+			f.sendCommand(nil, "ca", "rollover", name, "--wait", "--finish")
+		}
 	case scenario.ActionTakeover:
 		cas := f.listMemberCAs(router.ASN)
 		if active, _ := f.fetchFromActiveCA(router.ASN, api.PathRollovers, nil); active == cas[1] || !cas[1].isRunning() {

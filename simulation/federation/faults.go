@@ -23,7 +23,7 @@ var phases = []string{
 	api.PhaseQueued, api.PhasePublish, api.PhaseStage, api.PhaseSwitch, api.PhaseDrain, api.PhaseRevoke, api.PhasePurge, api.PhaseDone,
 }
 
-// backups maps a node's ID to its files.
+// backups maps a directory to its files.
 type backups map[string]map[string][]byte
 
 func (f *federation) runStep(id string, step scenario.Step) (err error) {
@@ -41,8 +41,10 @@ func (f *federation) runStep(id string, step scenario.Step) (err error) {
 	if step.Disk != "" && step.Disk != scenario.DiskWiped {
 		time.Sleep(step.BackupAt.Duration())
 		for _, n := range append(f.listNodes(identity.RoleRepo), nodes...) {
-			if copies[n.ID], err = readFiles(n.dataDirectory); err != nil {
-				return err
+			for _, directory := range n.listDirectories() {
+				if copies[directory], err = readFiles(directory); err != nil {
+					return err
+				}
 			}
 		}
 	}
@@ -51,8 +53,8 @@ func (f *federation) runStep(id string, step scenario.Step) (err error) {
 		startAt = f.findScheduledRollover(router, startAt)
 	}
 	time.Sleep(time.Until(startAt.Add(-f.cycle / 2)))
-	f.changeActiveStepCount(1)
-	defer func() { time.AfterFunc(f.cycle, func() { f.changeActiveStepCount(-1) }) }()
+	f.activeStepCount++
+	defer func() { time.AfterFunc(f.cycle, func() { f.activeStepCount-- }) }()
 	time.Sleep(time.Until(startAt))
 	if step.Phase != "" {
 		f.waitForPhase(router, step.Phase)
@@ -64,12 +66,18 @@ func (f *federation) runStep(id string, step scenario.Step) (err error) {
 	case scenario.ActionStop, scenario.ActionCrash, scenario.ActionPowerLoss:
 		record.Type = labscenario.TypeCrash
 		return f.recordFault(record, func() error { return f.keepDown(step, nodes, copies) })
-	case scenario.ActionPause, scenario.ActionClock:
+	case scenario.ActionPause:
+		record.Type = labscenario.TypePause
+		return f.recordFault(record, func() error { return pauseNodes(nodes, func() { time.Sleep(step.Duration.Duration()) }) })
+	case scenario.ActionClock:
 		// The audit must not count on a node with a wrong clock either.
 		record.Type = labscenario.TypePause
-		return f.recordFault(record, func() error { return disturbNodes(step, nodes) })
+		return f.recordFault(record, func() error { return shiftClocks(step, nodes) })
 	case scenario.ActionPartition, scenario.ActionThrottle:
 		record.Type = labscenario.TypePartition
+		if step.Scope == scenario.ScopeBGP || step.Scope == scenario.ScopeActivation {
+			record.Scope = scenario.ScopeAll // The audit has no narrower scope for these.
+		}
 		return f.recordFault(record, func() error { return f.impairNetwork(step, nodes) })
 	case scenario.ActionRecover:
 		return f.recoverRepository(id, step, copies)
@@ -77,11 +85,11 @@ func (f *federation) runStep(id string, step scenario.Step) (err error) {
 	return f.runOperatorStep(step, router, nodes)
 }
 
-// findScheduledRollover waits until earliest. It returns when the schedule rolls the key of router, or earliest if not during the run.
+// findScheduledRollover returns when the schedule next rolls the key of router after earliest, or earliest if not during the run.
 func (f *federation) findScheduledRollover(router *node, earliest time.Time) time.Time {
-	for f.scenario.MinDuration > 0 && time.Since(f.startedAt) < f.scenario.MinDuration.Duration() {
-		time.Sleep(max(time.Until(earliest), f.cycle))
-		if status, err := f.fetchRolloverStatus(router); err == nil && status.DueAt.Sub(f.startedAt) < f.scenario.MinDuration.Duration() {
+	end := f.startedAt.Add(f.scenario.MinDuration.Duration())
+	for time.Sleep(time.Until(earliest.Add(-f.cycle))); time.Now().Before(end); time.Sleep(f.cycle / 2) {
+		if status, err := f.fetchRolloverStatus(router); err == nil && status.DueAt.Before(end) {
 			return status.DueAt
 		} else if err == nil {
 			break
@@ -103,12 +111,23 @@ func (f *federation) waitForPhase(router *node, phase string) {
 	}
 }
 
-// changeActiveStepCount gives the nodes the scenario's timer slack while no step is active.
-func (f *federation) changeActiveStepCount(delta int) {
-	f.activeStepCount += delta
-	for _, n := range f.nodes {
-		if n.machine.TimerSlack = 0; f.activeStepCount == 0 {
-			n.machine.TimerSlack = f.scenario.IdleTimerSlack.Duration()
+// pauseWhenIdle pauses all nodes while no step is active.
+func (f *federation) pauseWhenIdle() {
+	record := inventory.FaultRecord{Type: labscenario.TypePause}
+	var nodes []*node
+	for _, description := range f.lab.Nodes {
+		nodes, record.Nodes = append(nodes, f.nodes[description.ID]), append(record.Nodes, description.ID)
+	}
+	waitUntil := func(isIdle bool) {
+		for f.activeStepCount == 0 != isIdle {
+			time.Sleep(f.cycle / 20)
+		}
+	}
+	for {
+		waitUntil(true)
+		record.ID = fmt.Sprint("idle at ", time.Since(f.startedAt))
+		if err := f.recordFault(record, func() error { return pauseNodes(nodes, func() { waitUntil(false) }) }); err != nil {
+			f.addFinding("simulator_error", "%v", err)
 		}
 	}
 }
@@ -127,7 +146,7 @@ func (f *federation) fetchRolloverStatus(router *node) (api.RolloverStatus, erro
 func (f *federation) keepDown(step scenario.Step, nodes []*node, copies backups) error {
 	var group errgroup.Group
 	for _, n := range nodes {
-		group.Go(func() error { return errors.Join(n.stopNode(step.Action), n.replaceDisk(step.Disk, copies[n.ID])) })
+		group.Go(func() error { return errors.Join(n.stopNode(step.Action), n.replaceDisk(step.Disk, copies)) })
 	}
 	err := group.Wait()
 	time.Sleep(step.Duration.Duration())
@@ -137,22 +156,27 @@ func (f *federation) keepDown(step scenario.Step, nodes []*node, copies backups)
 	return err
 }
 
-// disturbNodes pauses the nodes or shifts their clocks.
-func disturbNodes(step scenario.Step, nodes []*node) error {
+// pauseNodes keeps the nodes paused during wait.
+func pauseNodes(nodes []*node, wait func()) error {
 	for _, n := range nodes {
-		if offset := time.Duration(step.OffsetSeconds) * time.Second; step.Action == scenario.ActionClock {
-			n.machine.WallClockOffset += offset
-			defer func() { n.machine.WallClockOffset -= offset }()
-			continue
-		}
 		if n.pauseCount++; n.process != nil {
 			n.process.Pause()
 		}
-		defer func() {
-			if n.pauseCount--; n.isRunning() {
-				n.process.Resume()
-			}
-		}()
+	}
+	wait()
+	for _, n := range nodes {
+		if n.pauseCount--; n.isRunning() {
+			n.process.Resume()
+		}
+	}
+	return nil
+}
+
+func shiftClocks(step scenario.Step, nodes []*node) error {
+	offset := time.Duration(step.OffsetSeconds) * time.Second
+	for _, n := range nodes {
+		n.machine.WallClockOffset += offset
+		defer func() { n.machine.WallClockOffset -= offset }()
 	}
 	time.Sleep(step.Duration.Duration())
 	return nil
@@ -164,8 +188,11 @@ func (f *federation) impairNetwork(step scenario.Step, nodes []*node) error {
 		isolated = append(isolated, n.Node)
 	}
 	isCut := map[string]bool{}
-	for _, connection := range labscenario.ListCutConnections(f.lab, step.Scope, isolated...) {
-		isCut[connection.Listen] = true
+	kind := map[string]inventory.ConnectionKind{
+		scenario.ScopeCacheRouter: inventory.KindRTR, scenario.ScopeBGP: inventory.KindBGP, scenario.ScopeActivation: inventory.KindActivation,
+	}[step.Scope]
+	for _, connection := range labscenario.ListCutConnections(f.lab, labscenario.ScopeAll, isolated...) {
+		isCut[connection.Listen] = kind == "" || connection.Kind == kind
 	}
 	defer f.world.AddImpairment(&virtual.Impairment{BytesPerSecond: step.BytesPerSecond, MatchesFlow: func(flow virtual.Flow) bool {
 		return isCut[flow.DialledAddress] &&
@@ -198,7 +225,7 @@ func (f *federation) recoverRepository(id string, step scenario.Step, copies bac
 		}
 		var err error
 		for _, n := range present {
-			err = errors.Join(err, n.stopNode(scenario.ActionCrash), n.replaceDisk(step.Disk, copies[n.ID]))
+			err = errors.Join(err, n.stopNode(scenario.ActionCrash), n.replaceDisk(step.Disk, copies))
 		}
 		source := f.findLongestLog(present)
 		arguments := []string{"repo", "recover", "--config", f.lab.ResolvePath(source.ConfigFile)}

@@ -70,7 +70,9 @@ func (f *federation) runScenario() error {
 		return err
 	}
 	f.startedAt = time.Now()
-	f.changeActiveStepCount(0)
+	if f.scenario.PauseWhenIdle {
+		go f.pauseWhenIdle()
+	}
 	go f.monitorRouters()
 	var group sync.WaitGroup
 	errs := make([]error, len(f.scenario.Steps))
@@ -82,7 +84,7 @@ func (f *federation) runScenario() error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	f.changeActiveStepCount(1)
+	f.activeStepCount++
 	return f.judgeFinalState()
 }
 

@@ -18,7 +18,9 @@ type model struct {
 	signingKeys map[*node][]keyUse
 	// rolloverCounts and pendingRolloverCounts count the ended and the running 'rollover start' commands.
 	rolloverCounts, pendingRolloverCounts map[*node]int
-	freeze, hasExtraROA                   *register
+	// servedAt is the last time at which the repository served, or had too few replicas.
+	servedAt            time.Time
+	freeze, hasExtraROA *register
 }
 
 type keyUse struct {

@@ -16,10 +16,8 @@ import (
 
 const (
 	samplesPerCycle = 4
-	// idleSampleInterval applies while no step is in effect.
-	idleSampleInterval = time.Hour
-	keyLifetime        = 30 * 24 * time.Hour
-	stateFresh         = "fresh"
+	keyLifetime     = 30 * 24 * time.Hour
+	stateFresh      = "fresh"
 )
 
 // sample is what one router showed.
@@ -31,11 +29,8 @@ type sample struct {
 
 // monitorRouters compares the routers with the model for the rest of the run.
 func (f *federation) monitorRouters() {
-	for sampledAt := time.Now(); ; time.Sleep(f.cycle / samplesPerCycle) {
-		if f.activeStepCount > 0 || f.scenario.MinDuration == 0 || time.Since(sampledAt) > idleSampleInterval {
-			sampledAt = time.Now()
-			f.checkRouters()
-		}
+	for range time.Tick(f.cycle / samplesPerCycle) {
+		f.checkRouters()
 	}
 }
 
@@ -58,6 +53,25 @@ func (f *federation) checkRouters() {
 				f.checkForwardingPath(router.Name, network.ASN, samples, startedAt)
 			}
 		}
+		f.checkAvailability()
+	}
+}
+
+// checkAvailability requires service from the repository while all replicas but one run, unless a step does more than stop them.
+func (f *federation) checkAvailability() {
+	runningCount, isServing := 0, false
+	for _, replica := range f.listNodes(identity.RoleRepo) {
+		var status api.RepoStatus
+		if f.fetchJSON(replica, api.PathRepoStatus, &status) == nil {
+			runningCount, isServing = runningCount+1, isServing || status.Reason == ""
+		}
+	}
+	if isServing || runningCount < scenario.ReplicaCount-1 || f.model.servedAt.IsZero() {
+		f.model.servedAt = time.Now()
+	} else if time.Since(f.model.servedAt) > 2*f.cycle && !f.scenario.HasStep(func(step scenario.Step) bool {
+		return step.Action == scenario.ActionRecover || step.CountReplicas() > 0 && (step.Disk+step.Scope != "" || step.OffsetSeconds != 0)
+	}) {
+		f.addFinding("repository_unavailable", "%d replicas have run for two cycles, and none serves", runningCount)
 	}
 }
 
@@ -107,9 +121,19 @@ func (f *federation) checkKeyAge(router *node, ski keymodel.SKI) {
 		return
 	} else if index := slices.IndexFunc(uses, func(use keyUse) bool { return use.ski == ski }); index < 0 {
 		f.model.signingKeys[router] = append(uses, keyUse{ski, time.Now()})
+		if len(uses) > 0 && !f.mayReplaceKey(router) {
+			f.addFinding("key_replaced_unasked", "%s went from key %s to %s without a command", router.Name, uses[0].ski, ski)
+		}
 	} else if age := time.Since(uses[index].startedAt); age > keyLifetime {
 		f.addFinding("key_overdue", "%s has signed with %s for %v", router.Name, ski, age)
 	}
+}
+
+// mayReplaceKey reports whether the schedule, a command or the loss of its disk can give router a new key.
+func (f *federation) mayReplaceKey(router *node) bool {
+	return f.scenario.MinDuration > 0 || f.scenario.HasStep(func(step scenario.Step) bool {
+		return step.Router == router.Name && slices.Contains(scenario.KeyActions, step.Action) || step.Disk != "" && slices.Contains(step.Nodes, router.ID)
+	})
 }
 
 // holdsKey reports whether the view of router holds ski.
@@ -141,7 +165,11 @@ func (f *federation) checkForwardingPath(origin string, asn uint32, samples map[
 	var path []string
 	for name := origin; samples[name] != nil && !slices.Contains(path, name); name = samples[name].bestRoutes[asn].Peer {
 		path = append(path, name)
-		route := samples[name].bestRoutes[asn]
+		route, hasRoute := samples[name].bestRoutes[asn]
+		if ski := samples[name].status.SigningSKI; hasRoute && len(path) == 2 && samples[name].status.ASN != samples[origin].status.ASN &&
+			f.model.isOverdue(ski, startedAt) && route.State != "unsigned" {
+			f.addFinding("revoked_signer_used", "%s uses a route of %s, which signs with the revoked key %s", origin, name, ski)
+		}
 		for _, hop := range route.Hops {
 			if f.model.isOverdue(hop.SKI, startedAt) && route.State != "unsigned" {
 				f.addFinding("revoked_route_used", "the path %v to AS%d ends in a %s route under the revoked key %s of AS%d",

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -157,18 +158,25 @@ func (f *federation) releaseNode(n *node) {
 	f.startNode(n)
 }
 
-// replaceDisk gives the stopped node the files of backup, in the way that disk names.
-func (n *node) replaceDisk(disk string, backup map[string][]byte) error {
-	if disk == "" {
-		return nil
-	}
-	current, err := readFiles(n.dataDirectory)
-	for name := range current {
-		if _, isKept := backup[name]; !isKept || disk != scenario.DiskRolledBack {
-			err = errors.Join(err, os.Remove(filepath.Join(n.dataDirectory, name)))
+func (n *node) listDirectories() []string {
+	return slices.DeleteFunc([]string{n.dataDirectory, n.keyDirectory}, func(directory string) bool { return directory == "" })
+}
+
+// replaceDisk gives the stopped node its files in copies, in the way that disk names. A wipe spares a CA's keys.
+func (n *node) replaceDisk(disk string, copies backups) (err error) {
+	for _, directory := range n.listDirectories() {
+		if disk == "" || disk == scenario.DiskWiped && directory == n.keyDirectory {
+			continue
 		}
+		current, readErr := readFiles(directory)
+		for name := range current {
+			if _, isKept := copies[directory][name]; !isKept || disk != scenario.DiskRolledBack {
+				err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
+			}
+		}
+		err = errors.Join(err, readErr, writeFiles(directory, copies[directory]), n.machine.FlushDisk())
 	}
-	return errors.Join(err, writeFiles(n.dataDirectory, backup), n.machine.FlushDisk())
+	return err
 }
 
 // readFiles returns the regular files below directory, by relative path. No virtual time passes, so it is a snapshot.

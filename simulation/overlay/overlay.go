@@ -23,7 +23,6 @@ var insertions = []insertion{
 	{"runtime/proc.go", "newg.bubble = callergp.bubble\n", "newg.process = callergp.process\n"},
 	{"runtime/time.go", "\ntype timer struct {\n", "process *simulatedProcess\n"},
 	{"runtime/time.go", "\tt := new(timeTimer)\n", "t.process = getg().process\n"},
-	{"runtime/time.go", "\t\tgp.timer = t\n\t}\n", "t.process = gp.process\n"},
 	{"runtime/time.go", "bubble.changegstatus(gp, _Gdead, _Grunning)\n", "gp.process = t.process\n"},
 	{"runtime/time.go", "bubble.changegstatus(gp, _Grunning, _Gdead)\n", "gp.process = nil\n"},
 	// A frozen process does not run.
@@ -32,8 +31,7 @@ var insertions = []insertion{
 	{"runtime/time.go", "func (t *timer) unlockAndRun(now int64, bubble *synctestBubble) {\n", "stopTickerOfKilledProcess(t)\n"},
 	// Clocks.
 	{"runtime/time.go", "func time_runtimeNow() (sec int64, nsec int32, mono int64) {\n", "if getg().bubble != nil { return readClocks() }\n"},
-	{"runtime/time.go", "delay int64), arg any, seq uintptr) bool {\n", "if t.isFake { when = addTimerLatency(t, when) }\n"},
-	{"runtime/time.go", "next = t.when + t.period*(1+delay/t.period)\n", "if t.isFake { next = applyTimerSlack(t, now, next) }\n"},
+	{"runtime/time.go", "delay int64), arg any, seq uintptr) bool {\n", "if t.isFake { when = addTimerLatency(when) }\n"},
 	{"runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{\n",
 		"waitReasonSyncMutexLock: true, waitReasonSyncRWMutexRLock: true, waitReasonSyncRWMutexLock: true,\n"},
 	// Determinism.

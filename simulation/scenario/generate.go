@@ -14,11 +14,11 @@ import (
 
 const (
 	firstASN     = 64500
+	shortCycle   = 30 * time.Second
 	defaultCycle = 10 * time.Minute
 	day          = 24 * time.Hour
 	// RotationsDuration covers two key lifetimes.
-	RotationsDuration   = 60 * day
-	rotationsTimerSlack = 20 * time.Second
+	RotationsDuration = 60 * day
 )
 
 type generator struct {
@@ -37,12 +37,14 @@ func Generate(profile Profile, seed uint64) Scenario {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, uint64(len(profile)))), Scenario: Scenario{Profile: profile, Seed: seed}}
 	// An idle federation costs CPU per second, not per cycle. So most scenarios have a short cycle.
 	switch draw := g.IntN(20); {
+	case profile == ProfileUnrestricted:
+		g.cycle = shortCycle
 	case draw == 0 || profile == ProfileRotations:
 		g.cycle = defaultCycle
 	case draw < 3:
 		g.cycle = defaultCycle / 4
 	default:
-		g.cycle = defaultCycle / 20
+		g.cycle = shortCycle
 	}
 	g.Cycle = config.Duration(g.cycle)
 	g.LabFlags = []string{
@@ -93,7 +95,7 @@ func (g *generator) isUnrestricted() bool { return g.Profile == ProfileUnrestric
 
 func (g *generator) drawTopology() {
 	t := &g.Topology
-	t.PrefixesPerNetwork = choose(g, 1, 3, 20)
+	t.PrefixesPerNetwork = choose(g, 1, 20, 40)
 	networkCount := 3 + g.IntN(3)
 	if g.Profile == ProfileRotations {
 		networkCount = 3
@@ -125,23 +127,22 @@ func (g *generator) drawTopology() {
 // drawEpisodes adds a few commands, each with faults before, during and after it.
 func (g *generator) drawEpisodes() {
 	g.commands = g.drawSubset(ActionRollover, ActionRollover, ActionRollover, ActionQuarantine, ActionRevoke, ActionCARollover,
-		ActionTakeover, ActionFreeze, ActionToggleROA)
+		ActionCARollover, ActionTakeover, ActionFreeze, ActionToggleROA)
 	g.faults = g.drawSubset(g.faults...)
-	if g.isUnrestricted() && g.drawBool(0.5) {
-		g.faults = append(g.faults, slices.Repeat([]Action{ActionRecover}, 1+len(g.faults)/2)...)
+	addFaults := choose(g, g.addIndependentFaults, g.addIndependentFaults, g.addIsolation)
+	if g.isUnrestricted() {
+		addFaults = choose(g, g.addIndependentFaults, g.addIsolation, g.addDisaster)
 	}
 	subject, at := choose(g, g.signers...), config.Duration(3*g.cycle)
-	for range 1 + g.IntN(4) {
+	for range 1 + g.IntN(3) {
 		if g.drawBool(0.3) {
 			subject = choose(g, g.signers...)
 		}
-		command := g.drawCommand(subject)
-		command.At = at
+		command := g.drawCommand(choose(g, g.commands...), subject, at)
 		g.Steps = append(g.Steps, command)
-		for range 1 + g.IntN(4) {
-			g.Steps = append(g.Steps, g.aimFault(g.drawFault(subject), command))
-		}
-		at += g.drawDuration(time.Second, 3*g.cycle)
+		addFaults(subject, command)
+		addFaults = g.addIndependentFaults
+		at += g.drawDuration(time.Second, 5*g.cycle)
 	}
 	// The run starts shortly before its first step or backup.
 	earliest := at
@@ -155,8 +156,77 @@ func (g *generator) drawEpisodes() {
 	}
 }
 
-func (g *generator) drawCommand(subject Router) Step {
-	step := Step{Action: choose(g, g.commands...), Router: subject.Name}
+func (g *generator) addIndependentFaults(subject Router, command Step) {
+	for range g.IntN(5) {
+		g.Steps = append(g.Steps, g.aimFault(g.drawFault(subject), command))
+	}
+}
+
+// addIsolation cuts routers from their caches, CAs or peers during a change of subject's key, for so long that gates time out.
+func (g *generator) addIsolation(subject Router, command Step) {
+	if !slices.Contains(KeyActions, command.Action) {
+		command = g.drawCommand(choose(g, ActionRollover, ActionRevoke), subject, command.At)
+		g.Steps = append(g.Steps, command)
+	}
+	for _, router := range g.signers {
+		for _, scope := range []string{ScopeCacheRouter, ScopeActivation, ScopeBGP} {
+			probability := map[string]float64{ScopeCacheRouter: 0.45, ScopeBGP: 0.2}[scope]
+			if scope != ScopeCacheRouter && router == subject {
+				probability = 0.45
+			}
+			if !g.drawBool(probability) {
+				continue
+			}
+			fault := Step{Action: ActionPartition, Nodes: []string{"router:" + router.Name}, Scope: scope}
+			fault.At, fault.Duration = command.At-g.drawDuration(g.cycle/10, 5*g.cycle/2), g.drawDuration(4*g.cycle, 10*g.cycle)
+			if scope == ScopeBGP {
+				fault.Action, fault.Direction, fault.BytesPerSecond = ActionThrottle, DirectionOutbound, g.drawRate()
+			}
+			g.Steps = append(g.Steps, fault)
+		}
+	}
+}
+
+// addDisaster returns the repository to a backup from before command. Each other group of nodes is spared, misses
+// the command, or fails with the repository, and returns in its own time.
+func (g *generator) addDisaster(subject Router, command Step) {
+	backupAt, at := command.At-config.Duration(g.cycle/10), command.At+g.drawDuration(g.cycle/2, 6*g.cycle)
+	repository := Step{Action: ActionRecover, Nodes: g.drawReplicas(choose(g, 0, 0, 2)), Duration: g.drawDuration(g.cycle, 6*g.cycle)}
+	if g.drawBool(0.3) {
+		repository = Step{Action: ActionCrash, Nodes: g.drawReplicas(ReplicaCount), Duration: config.Duration(time.Second)}
+	}
+	repository.At, repository.BackupAt, repository.Disk = at, backupAt, DiskRestored
+	if repository.Action == ActionCrash {
+		repository.Disk = DiskRolledBack
+	}
+	g.Steps = append(g.Steps, repository)
+	caches, cas := []string{"cache:backup-0", "cache:backup-1"}, listCAs(subject.ASN)
+	for _, router := range g.signers {
+		if id := fmt.Sprint("cache:", router.ASN); !slices.Contains(caches, id) {
+			caches = append(caches, id)
+		}
+	}
+	for _, nodes := range [][]string{{"ca:ta"}, cas[:1], cas[1:], caches, {"router:" + choose(g, g.signers...).Name}} {
+		fault := Step{At: at, Action: ActionCrash, Nodes: nodes, Disk: choose(g, "", "", DiskWiped, DiskRestored)}
+		fault.Duration = choose(g, config.Duration(time.Second), g.drawDuration(2*g.cycle, 6*g.cycle))
+		if fault.Disk == DiskRestored {
+			fault.BackupAt = backupAt
+		}
+		switch g.IntN(5) {
+		case 0:
+			continue
+		case 1:
+			fault.At, fault.Duration, fault.Disk, fault.BackupAt = backupAt, fault.Duration+at-backupAt, "", 0
+		}
+		g.Steps = append(g.Steps, fault)
+	}
+}
+
+// drawRate returns a rate at which a table takes from seconds to several cycles.
+func (g *generator) drawRate() int { return choose(g, 2, 4, 10, 500) * int(defaultCycle/g.cycle) }
+
+func (g *generator) drawCommand(action Action, subject Router, at config.Duration) Step {
+	step := Step{At: at, Action: action, Router: subject.Name}
 	switch step.Action {
 	case ActionRollover:
 		step.Flags = choose(g, []string{}, []string{"--wait"}, []string{"--wait"}, []string{"--allow-fallback"},
@@ -167,7 +237,7 @@ func (g *generator) drawCommand(subject Router) Step {
 		step.Flags = choose(g, []string{}, []string{"--as-federation"})
 	case ActionCARollover:
 		if g.drawBool(0.25) {
-			step.Router = ""
+			step.Router, step.Flags = "", choose(g, nil, []string{"--finish"})
 		}
 	case ActionFreeze:
 		step.Action, step.Router = choose(g, ActionFreeze, ActionResume), ""
@@ -184,7 +254,7 @@ func listCAs(asn uint32) []string {
 // aimFault starts fault before command, in one of its phases, or after it.
 func (g *generator) aimFault(fault, command Step) Step {
 	switch timing := g.IntN(3); {
-	case timing == 0 && fault.Action != ActionRecover:
+	case timing == 0:
 		lead := g.drawDuration(10*time.Millisecond, 5*g.cycle/2)
 		fault.At, fault.Duration = command.At-lead, fault.Duration+lead
 	case timing == 1 && command.Action == ActionRollover:
@@ -223,16 +293,17 @@ func (g *generator) drawFault(subject Router) Step {
 	switch step.Action {
 	case ActionCrash, ActionPowerLoss:
 		step.Disk = choose(g, "", "", DiskWiped, DiskRestored, DiskRolledBack)
-		if slices.ContainsFunc(step.Nodes, func(id string) bool { return step.CountReplicas() > 0 && !slices.Contains(g.unreliableReplicas, id) }) {
+		isReliable := func(id string) bool { return !slices.Contains(g.unreliableReplicas, id) }
+		if step.CountReplicas() > 0 && slices.ContainsFunc(step.Nodes, isReliable) {
 			step.Disk = ""
 		}
 	case ActionPartition, ActionThrottle:
-		step.Scope, step.Direction = "all", choose(g, "", "", DirectionInbound, DirectionOutbound)
+		step.Scope, step.Direction = ScopeAll, choose(g, "", "", DirectionInbound, DirectionOutbound)
 		if step.Action == ActionThrottle {
-			step.BytesPerSecond = choose(g, 5, 10, 50, 1000) * int(defaultCycle/g.cycle)
+			step.BytesPerSecond = g.drawRate()
 		}
 		if g.drawBool(0.5) && (step.Action == ActionPartition || g.drawBool(0.5)) {
-			step.Scope, step.Nodes = "cache_router", nil
+			step.Scope, step.Nodes = ScopeCacheRouter, nil
 			for _, index := range g.Perm(len(g.signers))[:1+g.IntN(2)] {
 				step.Nodes = append(step.Nodes, "router:"+g.signers[index].Name)
 			}
@@ -242,19 +313,14 @@ func (g *generator) drawFault(subject Router) Step {
 		if !g.isUnrestricted() || step.CountReplicas() > 0 {
 			step.Nodes = []string{choose(g, g.unreliableReplicas...)}
 		}
-	case ActionRecover:
-		step.Nodes, step.Disk = g.drawReplicas(choose(g, 0, 0, 2)), choose(g, "", DiskRestored, DiskRestored)
-		if g.drawBool(0.25) {
-			step = Step{Action: ActionCrash, Nodes: g.drawReplicas(ReplicaCount), Disk: DiskRolledBack, Duration: g.drawDuration(time.Second, g.cycle)}
-		}
 	}
 	return step
 }
 
-// drawRotations adds a fault to every day, and aims others at each router's two scheduled rollovers.
+// drawRotations adds a fault to every second day, and aims others at each router's two scheduled rollovers.
 func (g *generator) drawRotations() {
-	g.MinDuration, g.IdleTimerSlack = config.Duration(RotationsDuration), config.Duration(rotationsTimerSlack)
-	for at := day / 2; at < RotationsDuration; at += day {
+	g.MinDuration, g.PauseWhenIdle = config.Duration(RotationsDuration), true
+	for at := day / 2; at < RotationsDuration; at += 2 * day {
 		fault := g.drawFault(choose(g, g.signers...))
 		fault.At = config.Duration(at)
 		g.Steps = append(g.Steps, fault)

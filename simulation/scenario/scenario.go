@@ -40,12 +40,15 @@ const (
 	ActionRollover   Action = "rollover"    // Flags go to 'rollover start'
 	ActionQuarantine Action = "quarantine"  // a rollover follows after Duration
 	ActionRevoke     Action = "revoke"      // the key with which Router signs; Flags go to 'key revoke'
-	ActionCARollover Action = "ca_rollover" // of the trust anchor if Router is empty
+	ActionCARollover Action = "ca_rollover" // of the trust anchor if Router is empty, then with the flag --finish too
 	ActionTakeover   Action = "takeover"
 	ActionFreeze     Action = "freeze"
 	ActionResume     Action = "resume"
 	ActionToggleROA  Action = "toggle_roa" // adds or removes a ROA of the first network, in the files of Nodes
 )
+
+// KeyActions lists the commands that replace a router's key.
+var KeyActions = []Action{ActionRollover, ActionQuarantine, ActionRevoke}
 
 // The faults. All act on Nodes for Duration.
 const (
@@ -68,6 +71,14 @@ const (
 	DiskRolledBack = "rolled_back"
 )
 
+// Values of Step.Scope. Each but the first selects one kind of the nodes' connections.
+const (
+	ScopeAll         = "all"
+	ScopeCacheRouter = "cache_router"
+	ScopeBGP         = "bgp"
+	ScopeActivation  = "activation"
+)
+
 // Values of Step.Direction.
 const (
 	DirectionInbound  = "inbound"
@@ -87,7 +98,7 @@ type Step struct {
 	Duration config.Duration `json:"duration,omitzero"`
 	Disk     string          `json:"disk,omitempty"`
 	BackupAt config.Duration `json:"backup_at,omitzero"`
-	// Scope is that of a lab's partition. An empty Direction means both.
+	// An empty Direction means both.
 	Scope          string `json:"scope,omitempty"`
 	Direction      string `json:"direction,omitempty"`
 	BytesPerSecond int    `json:"bytes_per_second,omitempty"`
@@ -120,17 +131,18 @@ type Scenario struct {
 	LabFlags []string `json:"lab_flags"`
 	// MinDuration is how long the federation runs even if all steps have ended.
 	MinDuration config.Duration `json:"min_duration,omitzero"`
-	// IdleTimerSlack is the nodes' virtual.Machine.TimerSlack between steps.
-	IdleTimerSlack config.Duration `json:"idle_timer_slack,omitzero"`
-	Topology       Topology        `json:"topology"`
-	Steps          []Step          `json:"steps"`
+	// PauseWhenIdle pauses every node from a cycle after a step until half a cycle before the next, which saves CPU.
+	PauseWhenIdle bool     `json:"pause_when_idle,omitempty"`
+	Topology      Topology `json:"topology"`
+	Steps         []Step   `json:"steps"`
 }
 
 // Parse reads the output of Format.
 func Parse(text []byte) (s Scenario, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
-	return s, decoder.Decode(&s)
+	err = decoder.Decode(&s)
+	return s, err
 }
 
 // Format returns JSON with one step per line.
@@ -141,7 +153,7 @@ func (s Scenario) Format() string {
 	}
 	s.Steps = nil
 	header, _ := json.Marshal(s) // No field can fail.
-	header = bytes.Replace(header, []byte(`"topology"`), []byte("\n \"topology\""), 1)
+	header = bytes.Replace(header, []byte(`"topology":{`), []byte("\n \"topology\":{"), 1)
 	return fmt.Sprintf("%s\n \"steps\":[%s\n]}\n", bytes.TrimSuffix(header, []byte(`"steps":null}`)), strings.Join(lines, ","))
 }
 
@@ -157,16 +169,19 @@ func (s Step) CountReplicas() int {
 
 // CanLoseWrites reports whether the steps replace the disks of more replicas than the repository tolerates.
 func (s Scenario) CanLoseWrites() bool {
-	return slices.ContainsFunc(s.Steps, func(step Step) bool {
+	return s.HasStep(func(step Step) bool {
 		return step.Action == ActionRecover && (step.Disk != "" || len(step.Nodes) > 0) || step.Disk != "" && step.CountReplicas() > ReplicaCount/2
 	})
 }
 
-// IsAuditable reports whether the audit's assumptions hold: it needs every acknowledged write, and compares the
-// timestamps of routers and CAs.
+// HasStep reports whether matches is true for a step.
+func (s Scenario) HasStep(matches func(Step) bool) bool { return slices.ContainsFunc(s.Steps, matches) }
+
+// IsAuditable reports whether the audit's assumptions hold: it needs every acknowledged write, compares the
+// timestamps of routers and CAs, and learns of revocations only from the members' CAs.
 func (s Scenario) IsAuditable() bool {
-	return !s.CanLoseWrites() && !slices.ContainsFunc(s.Steps, func(step Step) bool {
-		return step.Action == ActionClock && step.CountReplicas() < len(step.Nodes)
+	return !s.CanLoseWrites() && !s.HasStep(func(step Step) bool {
+		return step.Action == ActionClock && step.CountReplicas() < len(step.Nodes) || slices.Contains(step.Flags, "--as-federation")
 	})
 }
 

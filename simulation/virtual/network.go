@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/host"
 )
 
@@ -99,7 +100,7 @@ func (w *World) Dial(ctx context.Context, dialer *net.Dialer, address string) (h
 	latency := getLatency(caller.machine, route.Machine)
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(dialer.Timeout, connectTimeout))
 	defer cancel()
-	for delay := 2 * latency; sleepInKernel(ctx, delay) && (w.isDropped(outbound) || w.isDropped(inbound)); {
+	for delay := 2 * latency; clock.Sleep(ctx, delay) && (w.isDropped(outbound) || w.isDropped(inbound)); {
 		delay = retransmissionTimeout
 	}
 	if ctx.Err() == context.DeadlineExceeded {

@@ -11,7 +11,6 @@ import (
 type schedulerState struct {
 	owner           *Process
 	wallClockOffset *time.Duration
-	timerSlack      *time.Duration
 	isFrozen        bool
 	isKilled        bool
 	_               [3]uintptr // The runtime's queue of deferred wake-ups.
@@ -44,7 +43,7 @@ type Process struct {
 // Start runs main in a new process. Terminate ends its context.
 func (m *Machine) Start(main func(context.Context)) *Process {
 	p := &Process{Exited: make(chan struct{}), machine: m, connections: map[uintptr]*connection{}}
-	p.state = schedulerState{owner: p, wallClockOffset: &m.WallClockOffset, timerSlack: &m.TimerSlack}
+	p.state = schedulerState{owner: p, wallClockOffset: &m.WallClockOffset}
 	m.processes = append(m.processes, p)
 	ctx, cancel := context.WithCancel(context.Background())
 	p.terminate = cancel
@@ -64,17 +63,6 @@ func runAs(state *schedulerState, action func()) {
 	setSchedulerState(state)
 	action()
 	setSchedulerState(previous)
-}
-
-// sleepInKernel is clock.Sleep without timer slack.
-func sleepInKernel(ctx context.Context, duration time.Duration) bool {
-	var timer *time.Timer
-	runAs(nil, func() { timer = time.NewTimer(duration) })
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // waitForIdle returns when every other goroutine is blocked, because only then does time pass.

@@ -63,9 +63,6 @@ type Machine struct {
 	Name string
 	// WallClockOffset is added to the wall clock of the machine's processes. It may change at any time.
 	WallClockOffset time.Duration
-	// TimerSlack, unless it is 0, delays each new timer of those processes to the next multiple of it. Heartbeats and
-	// polls then cost less CPU, and the clocks stay right.
-	TimerSlack time.Duration
 
 	world     *World
 	disk      *disk
