@@ -1,13 +1,14 @@
 GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 FUZZ_TIME ?= 10s
+SIMULATE ?=
 # The commit of release v0.3.0.
 PREVIOUS_RELEASE := 8ca1e4a
 PREVIOUS_BINARY := .tools/$(PREVIOUS_RELEASE)/pathseal
 
 export CGO_ENABLED := 0
 
-.PHONY: build test blackbox mutants interop upgrade known-issues race lint lint-scripts check-generated cross fuzz dist clean
+.PHONY: build test simulate blackbox mutants interop upgrade known-issues race lint lint-scripts check-generated cross fuzz dist clean
 
 build: ## Build bin/pathseal
 	go build -trimpath -o bin/pathseal ./cmd/pathseal
@@ -18,6 +19,9 @@ LIST_TEST_IMPORTS := go list -e -f '{{.ImportPath}} {{.TestImports}} {{.XTestImp
 test: ## Run the tests
 	go test -timeout 60m $$($(LIST_TEST_IMPORTS) | awk '!/ .*\/labtest/ { print $$1 }')
 	go test -timeout 120m -p 1 $$($(LIST_TEST_IMPORTS) | awk '/ .*\/labtest/ { print $$1 }')
+
+simulate: ## Run 100 new seeds on virtual time; SIMULATE takes the flags in docs/simulation.md
+	go test -count 1 -timeout 0 -v ./simulation -run 'NewSeeds|ScenarioFile' -seeds 100 $(SIMULATE)
 
 blackbox: build ## Check the promises from outside, on a new seed (about 170 labs of a minute, one per core)
 	go test -tags blackbox -count 1 -timeout 3h -v ./blackbox

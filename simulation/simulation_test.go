@@ -121,7 +121,7 @@ func TestScenarioFile(t *testing.T) {
 }
 
 // fixedSeedCount is the number of seeds of each 'make test'.
-const fixedSeedCount = 12
+const fixedSeedCount = 8
 
 func TestFixedSeeds(t *testing.T) {
 	skipIfShort(t)

@@ -2,7 +2,6 @@ package federation
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +15,7 @@ import (
 // judgeFinalState runs after the last step.
 func (f *federation) judgeFinalState() error {
 	if f.scenario.CanLoseWrites() {
-		time.Sleep(3 * f.cycle)
+		time.Sleep(f.cycle)
 		if err := f.recoverIfNeeded(); err != nil {
 			return err
 		}
@@ -42,13 +41,14 @@ func (f *federation) judgeFinalState() error {
 	return nil
 }
 
-// recoverIfNeeded does what the alarms ask for after a loss of most disks.
+// recoverIfNeeded does what the manual asks for after a rollback or a loss of most disks.
 func (f *federation) recoverIfNeeded() error {
+	isRolledBack := f.scenario.HasStep(func(step scenario.Step) bool {
+		return step.Disk == scenario.DiskRolledBack && step.CountReplicas() > scenario.ReplicaCount/2
+	})
 	for _, replica := range f.listNodes(identity.RoleRepo) {
 		var status api.RepoStatus
-		var health struct{ Alarms []struct{ Code string } }
-		_, _ = f.fetchJSON(replica, api.PathRepoStatus, &status), f.fetchJSON(replica, daemon.HealthPath, &health)
-		if status.Reason != "" || slices.Contains(health.Alarms, struct{ Code string }{"repo_rolled_back"}) {
+		if err := f.fetchJSON(replica, api.PathRepoStatus, &status); err != nil || status.Reason != "" || isRolledBack {
 			return f.recoverRepository("final recovery", scenario.Step{}, nil)
 		}
 	}

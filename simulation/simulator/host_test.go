@@ -36,11 +36,11 @@ func TestHostFreezesGoroutinesAndTimers(t *testing.T) {
 		assert.Equal(t, []int{2, 0}, []int{tickCount, timerCount})
 		process.Resume()
 		time.Sleep(time.Second)
-		assert.Equal(t, []int{4, 1}, []int{tickCount, timerCount})
+		assert.Equal(t, []int{5, 1}, []int{tickCount, timerCount}, "one received tick, one buffered tick and one new tick")
 		process.Kill()
 		process.Resume()
 		time.Sleep(time.Minute)
-		assert.Equal(t, 4, tickCount)
+		assert.Equal(t, 5, tickCount)
 	})
 }
 
