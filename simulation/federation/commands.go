@@ -58,7 +58,8 @@ func (f *federation) runOperatorStep(step scenario.Step, router *node, nodes []*
 		}
 		f.sendCommand(nil, "ca", "takeover", cas[1].Name)
 	case scenario.ActionFreeze, scenario.ActionResume:
-		f.model.freeze.writeValue(step.Action == scenario.ActionFreeze, func() bool { return f.sendCommand(nil, "schedule", string(step.Action)) })
+		send := func() bool { return f.sendCommand(nil, "schedule", string(step.Action)) }
+		f.model.freeze.writeValue(step.Action == scenario.ActionFreeze, send)
 	case scenario.ActionToggleROA:
 		return f.toggleROA(nodes)
 	default:

@@ -133,7 +133,8 @@ func (f *federation) createLab() error {
 		}
 	}
 	for name, rows := range map[string][]string{
-		"routers.csv": routers, "pfx2as.txt": prefixes, "as-rel.txt": t.Relationships, "links.csv": append([]string{"router_a,router_b"}, t.Links...),
+		"routers.csv": routers, "pfx2as.txt": prefixes, "as-rel.txt": t.Relationships,
+		"links.csv": append([]string{"router_a,router_b"}, t.Links...),
 	} {
 		if err := os.WriteFile(filepath.Join(f.directory, name), []byte(strings.Join(rows, "\n")+"\n"), 0o600); err != nil {
 			return err

@@ -132,7 +132,8 @@ func (f *federation) checkKeyAge(router *node, ski keymodel.SKI) {
 // mayReplaceKey reports whether the schedule, a command or the loss of its disk can give router a new key.
 func (f *federation) mayReplaceKey(router *node) bool {
 	return f.scenario.MinDuration > 0 || f.scenario.HasStep(func(step scenario.Step) bool {
-		return step.Router == router.Name && slices.Contains(scenario.KeyActions, step.Action) || step.Disk != "" && slices.Contains(step.Nodes, router.ID)
+		return step.Router == router.Name && slices.Contains(scenario.KeyActions, step.Action) ||
+			step.Disk != "" && slices.Contains(step.Nodes, router.ID)
 	})
 }
 
@@ -151,7 +152,8 @@ func (f *federation) checkRevokedKeys(router *node, startedAt time.Time) {
 			continue
 		}
 		if isHeld, _ := f.holdsKey(router, ski); isHeld && router.process == process {
-			f.addFinding("revoked_key_valid", "the fresh view of %s holds %s, revoked at %v", router.Name, ski, f.model.revocations[ski].Sub(f.startedAt))
+			f.addFinding("revoked_key_valid", "the fresh view of %s holds %s, revoked at %v",
+				router.Name, ski, f.model.revocations[ski].Sub(f.startedAt))
 		}
 	}
 }

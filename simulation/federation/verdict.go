@@ -99,7 +99,8 @@ func (f *federation) checkConvergence(n *node) error {
 	case keys.Current != nil:
 		return fmt.Errorf("the rollover is in phase %s: %s", keys.Current.Phase, keys.Current.WaitReason)
 	case status.SigningSKI.IsZero() || status.SigningSKI != keys.ActiveSKI || !keys.StandbyStaged:
-		return fmt.Errorf("it signs with %s, the active key is %s, and standby_staged is %t", status.SigningSKI, keys.ActiveSKI, keys.StandbyStaged)
+		return fmt.Errorf("it signs with %s, the active key is %s, and standby_staged is %t",
+			status.SigningSKI, keys.ActiveSKI, keys.StandbyStaged)
 	case len(status.View.Fallbacks) > 0 || status.Routes.Received.Invalid > 0:
 		return fmt.Errorf("%d fallbacks are in effect and %d routes invalid", len(status.View.Fallbacks), status.Routes.Received.Invalid)
 	}

@@ -170,7 +170,8 @@ func (s Step) CountReplicas() int {
 // CanLoseWrites reports whether the steps replace the disks of more replicas than the repository tolerates.
 func (s Scenario) CanLoseWrites() bool {
 	return s.HasStep(func(step Step) bool {
-		return step.Action == ActionRecover && (step.Disk != "" || len(step.Nodes) > 0) || step.Disk != "" && step.CountReplicas() > ReplicaCount/2
+		return step.Action == ActionRecover && (step.Disk != "" || len(step.Nodes) > 0) ||
+			step.Disk != "" && step.CountReplicas() > ReplicaCount/2
 	})
 }
 
