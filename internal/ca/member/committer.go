@@ -64,8 +64,15 @@ func newCommitter(log *hostLog) *committer {
 // setDecisions has them committed within delay.
 func (c *committer) setDecisions(latest *decisions, delay time.Duration) {
 	c.mutex.Lock()
+	c.latest = latest
+	c.mutex.Unlock()
+	c.scheduleCommit(delay)
+}
+
+func (c *committer) scheduleCommit(delay time.Duration) {
+	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.latest, c.dueAt = latest, clock.SelectEarliestSet(c.dueAt, time.Now().Add(delay))
+	c.dueAt = clock.SelectEarliestSet(c.dueAt, time.Now().Add(delay))
 	notify.Send(c.rescheduled)
 }
 
@@ -86,7 +93,7 @@ func (c *committer) runCommits(ctx context.Context) error {
 		c.mutex.Unlock()
 		if delay <= 0 {
 			_, err := c.commitDecisions(ctx, nil, 0)
-			if _, isRefusal := errors.AsType[*ledger.Refusal](err); isRefusal {
+			if isRefusal(err) {
 				err = c.commitSeparately(ctx, latest)
 			}
 			if err == nil {
@@ -94,7 +101,8 @@ func (c *committer) runCommits(ctx context.Context) error {
 				continue
 			}
 			ca.SetErrorAlarm(c.node.Daemon.Alarms, ca.AlarmLedgerNotWritten, daemon.SeverityWarning, err)
-			delay = backOff.NextBackOff()
+			clock.Sleep(ctx, backOff.NextBackOff())
+			continue
 		}
 		select {
 		case <-c.rescheduled:
@@ -105,49 +113,59 @@ func (c *committer) runCommits(ctx context.Context) error {
 	return nil
 }
 
+// isRefusal reports whether the repository has refused the content of a commit, so that a part of it may succeed.
+func isRefusal(err error) bool {
+	_, isLedgerRefusal := errors.AsType[*ledger.Refusal](err)
+	statuses := []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusTooManyRequests}
+	return isLedgerRefusal || slices.Contains(statuses, httpapi.GetStatus(err))
+}
+
 // publishObjects is the publisher.PublishFunc. Decisions that the repository refuses do not delay the objects.
 func (c *committer) publishObjects(ctx context.Context, objects []publication.Change, uploadID uint64) (model.Position, error) {
 	position, err := c.commitDecisions(ctx, objects, uploadID)
-	_, isRefusal := errors.AsType[*ledger.Refusal](err)
-	if status := httpapi.GetStatus(err); isRefusal || status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge {
+	if isRefusal(err) {
 		position, _, err = c.commitChange(ctx, func() decisions { return decisions{} }, objects, uploadID)
 	}
 	return position, err
 }
 
-// commitDecisions commits the latest decisions with objects.
+// commitDecisions commits the latest decisions with objects. Without objects, it does so only if they are still due.
 func (c *committer) commitDecisions(ctx context.Context, objects []publication.Change, uploadID uint64) (model.Position, error) {
-	var taken *decisions
-	position, outcome, err := c.commitChange(ctx, func() decisions {
+	isTaken := false
+	position, admitted, err := c.commitChange(ctx, func() decisions {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		taken = c.latest
-		return *taken
-	}, objects, uploadID)
-	if err != nil {
-		return position, err
-	}
-	ca.SetErrorAlarm(c.node.Daemon.Alarms, ca.AlarmLedgerNotWritten, daemon.SeverityWarning, outcome.failure)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if taken == c.latest && outcome.omittedCount == 0 {
+		// A publication may have taken them while this call waited for it.
+		isTaken = isTaken || hasObjects(objects, uploadID) || !c.dueAt.IsZero() && !time.Now().Before(c.dueAt)
+		if !isTaken {
+			return decisions{}
+		}
 		c.dueAt = time.Time{}
-	} else if hasObjects(objects, uploadID) {
-		c.dueAt = clock.SelectLater(c.dueAt, time.Now().Add(publicationDelay)) // The acknowledgement changes the decisions again.
+		return *c.latest
+	}, objects, uploadID)
+	if err != nil || admitted.omittedCount > 0 {
+		c.scheduleCommit(0)
+	} else if isTaken {
+		ca.SetErrorAlarm(c.node.Daemon.Alarms, ca.AlarmLedgerNotWritten, daemon.SeverityWarning, admitted.failure)
 	}
-	return position, nil
+	return position, err
 }
 
-// commitSeparately keeps an entry that the repository refuses, although this host's copy of the ledger admits it, from blocking the rest.
-func (c *committer) commitSeparately(ctx context.Context, all *decisions) (joined error) {
+// commitSeparately keeps a part that the repository refuses from blocking the others. It returns the first error.
+func (c *committer) commitSeparately(ctx context.Context, all *decisions) (firstErr error) {
+	var parts []decisions
 	for _, entry := range all.entries {
-		_, _, err := c.commitChange(ctx, func() decisions { return decisions{entries: []ledger.Entry{entry}} }, nil, 0)
-		joined = cmp.Or(joined, err)
+		parts = append(parts, decisions{entries: []ledger.Entry{entry}})
 	}
-	rest := *all
-	rest.entries = nil
-	_, _, err := c.commitChange(ctx, func() decisions { return rest }, nil, 0)
-	return cmp.Or(err, joined)
+	parts = append(parts, decisions{record: all.record}, decisions{routers: all.routers},
+		decisions{certificates: all.certificates, revokedSKIs: all.revokedSKIs})
+	for _, part := range parts {
+		_, _, err := c.commitChange(ctx, func() decisions { return part }, nil, 0)
+		if firstErr = cmp.Or(firstErr, err); err != nil && !isRefusal(err) {
+			break
+		}
+	}
+	return firstErr
 }
 
 // commitEntries commits those of entries that have an effect, and returns the first error or unexpected refusal.

@@ -298,7 +298,7 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	if !m.hasUrgentRevocation() {
 		<-saved.done
 	}
-	m.reconcileOutputs(now)
+	m.reconcileOutputs(events, now)
 	deadline = m.updateRouterAlarms(now, deadline)
 	close(m.committed)
 	m.committed = make(chan struct{})

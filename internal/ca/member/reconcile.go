@@ -10,7 +10,6 @@ import (
 
 	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/ca/publisher"
-	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/report"
@@ -25,7 +24,7 @@ const (
 )
 
 // reconcileOutputs passes the machines' outputs to the I/O goroutines, waking only those whose input has changed.
-func (m *member) reconcileOutputs(now time.Time) {
+func (m *member) reconcileOutputs(events []api.KeyEvent, now time.Time) {
 	if !m.recovered {
 		return
 	}
@@ -48,7 +47,7 @@ func (m *member) reconcileOutputs(now time.Time) {
 	m.log.setMovedRouters(m.listMovedRouters(routers))
 	m.reconcileRevocations(routers)
 	m.reconcileGates(routers, now)
-	m.reconcilePublication(routers)
+	m.reconcilePublication(routers, m.selectCommitDelay(events))
 }
 
 func (m *member) reconcileGates(routers []*managedRouter, now time.Time) {
@@ -87,7 +86,7 @@ func (m *member) applyEvidence(ctx context.Context, gates []api.GateQuery, evide
 	})
 }
 
-func (m *member) reconcilePublication(routers []*managedRouter) {
+func (m *member) reconcilePublication(routers []*managedRouter, commitDelay time.Duration) {
 	desired := &publisher.Desired{Certificates: map[string][]byte{}, RevokedSerials: map[string]time.Time{}}
 	revokedBySKI := map[model.SKI]bool{}
 	hasEmergency := false
@@ -107,7 +106,7 @@ func (m *member) reconcilePublication(routers []*managedRouter) {
 	if previous := m.Publisher.GetDesired(); previous != nil &&
 		maps.EqualFunc(previous.Certificates, desired.Certificates, bytes.Equal) &&
 		maps.Equal(previous.RevokedSerials, desired.RevokedSerials) {
-		m.log.setDecisions(m.listDecisions(), m.selectCommitDelay())
+		m.log.setDecisions(m.listDecisions(), commitDelay)
 		return
 	}
 	m.log.setDecisions(m.listDecisions(), publicationDelay)
@@ -135,17 +134,13 @@ func (m *member) listDecisions() *decisions {
 	return listed
 }
 
-// selectCommitDelay returns the delay of decisions that change no object. A request that is not durable has only that of a publication.
-func (m *member) selectCommitDelay() time.Duration {
-	if !m.hasUrgentRevocation() {
-		return 0
+// selectCommitDelay returns the delay of the decisions that events have led to, if they change no object.
+func (m *member) selectCommitDelay(events []api.KeyEvent) time.Duration {
+	isStart := func(event api.KeyEvent) bool { return event.Type == api.EventRolloverStarted }
+	if m.hasUrgentRevocation() && !slices.ContainsFunc(events, isStart) {
+		return progressDelay
 	}
-	for _, router := range m.routers {
-		if slices.ContainsFunc(router.machine.Rollovers, func(r *rollover.Rollover) bool { return !r.Durable }) {
-			return publicationDelay
-		}
-	}
-	return progressDelay
+	return 0
 }
 
 func (m *member) acknowledgeKeys(revokedBySKI map[model.SKI]bool, refusedNames []string, position model.Position, now time.Time) {
