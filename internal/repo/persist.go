@@ -27,6 +27,9 @@ type logStore interface {
 
 // saveWrite retries until work.Write is durable. After a failure the replica is silent, as if it were paused.
 func (r *replica) saveWrite(ctx context.Context, work *consensus.Work) error {
+	for index := range work.Appends {
+		r.transport.queueMessage(&work.Appends[index])
+	}
 	for {
 		err := r.attemptWrite(work)
 		if err == nil {

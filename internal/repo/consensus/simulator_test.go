@@ -130,6 +130,9 @@ func (s *simulator) deliverMessage(message Message) {
 func (s *simulator) completeWork(replica *simulatedReplica) {
 	node := replica.node
 	for work, exists := node.TakeWork(); exists; work, exists = node.TakeWork() {
+		for _, message := range work.Appends {
+			s.sendMessage(message)
+		}
 		if s.sendsKeepalives {
 			for _, message := range work.Keepalives {
 				s.sendMessage(message)

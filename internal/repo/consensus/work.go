@@ -1,12 +1,17 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Work is what the owner of a Node must complete, in field order, before it next calls the Node.
 type Work struct {
+	// Appends are a leader's entries. They may leave before Write, so that all disks work at once: the leader reads no
+	// acknowledgement until its own copy is durable (section 10.2.1 of Ongaro's thesis). It is empty without a Write.
+	Appends []Message
 	// Keepalives may be sent any number of times while Write is in progress, to prevent an election.
 	Keepalives []Message
 	// SupersededDisk, if not nil, is an earlier epoch that Write replaces, and may hold acknowledged writes that the new one lacks.
@@ -47,6 +52,7 @@ func (n *Node) TakeWork() (Work, bool) {
 	if n.needsWrite {
 		work.Write = &Write{n.buildDiskState(entries), n.clearLog}
 		work.Keepalives = n.setSender(n.buildKeepalives())
+		work.Appends = n.setSender(n.takeAppends())
 	}
 	work.Messages = n.setSender(n.outbox)
 	work.ConfirmedRead = n.reads.confirmed
@@ -54,6 +60,17 @@ func (n *Node) TakeWork() (Work, bool) {
 	n.needsWrite = false
 	n.clearLog = false
 	return work, true
+}
+
+func (n *Node) takeAppends() (appends []Message) {
+	n.outbox = slices.DeleteFunc(n.outbox, func(message Message) bool {
+		isAppend := message.Kind == KindRaft && message.Raft.Type == raftpb.MsgApp
+		if isAppend {
+			appends = append(appends, message)
+		}
+		return isAppend
+	})
+	return appends
 }
 
 // buildDiskState returns the content of a Write. A retained disk records only the term, which prevents a second vote in it.
