@@ -12,9 +12,11 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/failover"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/report"
+	"pathseal.example/pathseal/internal/revocation/feed"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/rrdp"
 	"pathseal.example/pathseal/internal/rpki/rtr"
@@ -64,20 +66,32 @@ func Run(ctx context.Context, configPath string) error {
 		Cycle: cycle, SessionID: sessionID, FirstSerial: rand.Uint32(), Credentials: node.Credentials, SessionLimit: sessionLimit,
 		OnReport: forwarder.Submit, OnRefreshRequest: func() { reader.requestRead() }, Logger: node.Logger,
 	})
-	output := newPublisher(tal, server, node.Alarms, cycle)
+	records, err := openRevocationStore(filepath.Join(settings.DataDirectory.String(), revocationFileName))
+	if err != nil {
+		node.Logger.Warn("reading the revocation records failed", "error", err)
+	}
+	output := newPublisher(tal, server, records.GetLog, node.Alarms, cycle)
 	output.trust = trustFollower{talPath: settings.TALFile.String(), node: node}
 	endedOriginsPath := filepath.Join(settings.DataDirectory.String(), endedOriginsFileName)
 	if err := output.loadEndedOrigins(endedOriginsPath); err != nil {
 		node.Logger.Warn("reading the ended origins failed", "path", endedOriginsPath, "error", err)
 	}
+	recordTransport := httpapi.NewClient(node.Credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
+	defer recordTransport.Close()
+	recordReader := feed.NewReader(recordTransport, node.Credentials, records)
+	mirror.ReadRevocations = recordReader.ReadUpTo
 	source, runArchive := addArchive(node, settings, mirror)
 	reader = newFetcher(source, output, cycle)
 	reader.replicaCount = len(settings.Repository)
+	replicas := failover.NewGroup(settings.Repository, cycle)
+	follower := &revocationFollower{fetcher: reader, replicas: replicas, readChanges: recordReader.ReadChanges, isPushed: settings.Push}
 	registerAPI(node, reader)
 	registerMetrics(node, reader)
 
 	tasks := []func(context.Context) error{newTask(reader.runReads), newTask(output.runTimer), newTask(forwarder.Run),
 		newTask(func(ctx context.Context) { output.saveEndedOrigins(ctx, endedOriginsPath, node.Logger) }),
+		newTask(func(ctx context.Context) { records.run(ctx, cycle, node.Alarms) }),
+		newTask(follower.run),
 		newListenerTask(settings.Listen, server.ServeTLS), newListenerTask(settings.TCPListen, server.ServeTCP)}
 	tasks = append(tasks, newTask(runArchive))
 	if settings.Push {

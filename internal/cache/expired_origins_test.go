@@ -101,7 +101,7 @@ func TestRestartedCacheKeepsAnEndOfOriginsThatTheRepositoryHasLost(t *testing.T)
 			require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 			require.Error(t, f.publisher.loadEndedOrigins(path))
 		}
-		previous := newPublisher(nil, nil, nil, testCycle)
+		previous := newPublisher(nil, f.publisher.server, f.records.GetLog, nil, testCycle)
 		previous.addEndedManifests(map[uint32]*big.Int{getMemberASN(f.members[0].Certificate): big.NewInt(f.members[0].manifestNumber + 1)})
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()

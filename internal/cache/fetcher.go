@@ -41,6 +41,7 @@ type fetcher struct {
 	publisher     *publisher
 	cycle         time.Duration
 	readRequested chan struct{}
+	readFailed    chan struct{}
 	pacer         *pace.Pacer
 	// replicaCount is the number of configured replicas.
 	replicaCount int
@@ -57,7 +58,8 @@ type fetcher struct {
 
 func newFetcher(source repository, output *publisher, cycle time.Duration) *fetcher {
 	return &fetcher{repository: source, publisher: output, cycle: cycle, readRequested: make(chan struct{}, 1),
-		pacer: pace.NewPacer(expeditedReadCount, expeditedReadInterval), pushPolicyChanged: make(chan struct{}, 1)}
+		pacer: pace.NewPacer(expeditedReadCount, expeditedReadInterval), pushPolicyChanged: make(chan struct{}, 1),
+		readFailed: make(chan struct{}, 1)}
 }
 
 // requestRead makes a read start after this call, subject to the rate limit. It does not block.
@@ -135,6 +137,7 @@ func (f *fetcher) readRepository(ctx context.Context) error {
 		f.publisher.alarms.Clear(alarmReadFailed)
 	} else if ctx.Err() == nil {
 		f.failureCount.Add(1)
+		notify.Send(f.readFailed)
 		f.publisher.alarms.Raise(alarmReadFailed, daemon.SeverityWarning, err.Error())
 	}
 	return err

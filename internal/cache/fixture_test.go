@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/big"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -180,6 +181,7 @@ type cacheFixture struct {
 	anchor  *testCA
 	members [2]*testCA
 	keys    [2]model.SKI
+	records *revocationStore
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *cacheFixture)) {
@@ -201,8 +203,9 @@ func runWithFixture(t *testing.T, test func(*testing.T, *cacheFixture)) {
 		}
 		f.publishPoint(f.anchor.reissueManifest(testLifetime))
 		tal := rpki.NewTAL(certificate, "https://127.0.0.1/ta.cer")
-		output := newPublisher(tal, rtr.NewServer(rtr.ServerOptions{Cycle: testCycle}), daemon.NewAlarms(slog.New(slog.DiscardHandler)),
-			testCycle)
+		f.records = testutil.Must(openRevocationStore(filepath.Join(t.TempDir(), revocationFileName)))
+		output := newPublisher(tal, rtr.NewServer(rtr.ServerOptions{Cycle: testCycle}), f.records.GetLog,
+			daemon.NewAlarms(slog.New(slog.DiscardHandler)), testCycle)
 		f.fetcher = newFetcher(f.memoryRepository, output, testCycle)
 		test(t, f)
 	})

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 	"pathseal.example/pathseal/internal/rpki/roa"
@@ -22,6 +24,7 @@ import (
 // The alarm codes of a cache.
 const (
 	alarmReadFailed         = "repository_read_failed"
+	alarmRevocationsUnsaved = "revocations_unsaved"
 	alarmROALimit           = "roa_limit_exceeded"
 	alarmViewStale          = "view_stale"
 	alarmValidationProblems = "validation_problems"
@@ -46,18 +49,22 @@ type publisher struct {
 	mutex     sync.Mutex
 	validator *rpki.Validator
 	trust     trustFollower
-	notices   noticeFilter
-	result    *rpki.Result
+	// getRevocations returns the cache's current records.
+	getRevocations func() *revocation.Log
+	result         *rpki.Result
 	// endedManifests holds the highest values of any ledger.Notices.EndedManifests.
 	endedManifests map[uint32]*big.Int
 	// published is closed and replaced after each publication.
 	published chan struct{}
 }
 
-func newPublisher(tal *rpki.TAL, server *rtr.Server, alarms *daemon.Alarms, cycle time.Duration) *publisher {
+func newPublisher(
+	tal *rpki.TAL, server *rtr.Server, getRevocations func() *revocation.Log, alarms *daemon.Alarms, cycle time.Duration,
+) *publisher {
 	p := &publisher{validator: rpki.NewPendingValidator(tal), server: server, alarms: alarms, cycle: cycle, maxROACount: rtr.MaxROACount,
-		result: &rpki.Result{}, published: make(chan struct{}), endedManifests: map[uint32]*big.Int{}}
+		getRevocations: getRevocations, result: &rpki.Result{}, published: make(chan struct{}), endedManifests: map[uint32]*big.Int{}}
 	p.updateOriginRetention()
+	p.publishRevocations()
 	return p
 }
 
@@ -114,7 +121,6 @@ func (p *publisher) validateAndPublish(update *rrdp.Update, now time.Time) {
 	} else {
 		p.alarms.Clear(alarmValidationProblems)
 	}
-	hasNewNotices := update != nil && p.notices.addNotices(update.Notices, p.trust.anchors, p.alarms)
 	var data rtr.Data
 	if previous := p.server.GetData(); previous != nil {
 		data = *previous
@@ -126,9 +132,11 @@ func (p *publisher) validateAndPublish(update *rrdp.Update, now time.Time) {
 	} else if data.ROAs == nil {
 		return // Nothing has been published, so the answer remains No Data Available.
 	}
-	if p.result.KeysChanged || hasNewNotices || data.ROAs == nil {
-		data.Keys, data.RetiredKeys = p.notices.filterKeys(convertKeys(p.result.RouterKeys))
+	if p.result.KeysChanged || data.ROAs == nil {
+		data.Keys = convertKeys(p.result.RouterKeys)
+		data.Revocations = nil
 	}
+	p.applyRevocations(&data)
 	if p.result.ROAsChanged || data.ROAs == nil {
 		data.ROAs = convertROAs(p.result.ROAs)
 	}
@@ -136,6 +144,28 @@ func (p *publisher) validateAndPublish(update *rrdp.Update, now time.Time) {
 	p.server.Publish(data)
 	close(p.published)
 	p.published = make(chan struct{})
+}
+
+// publishRevocations passes the current records to the routers, however old the served data is, and even without any.
+func (p *publisher) publishRevocations() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if previous := p.server.GetData(); previous == nil {
+		p.server.SetRevocations(p.getRevocations())
+	} else if data := *previous; p.applyRevocations(&data) {
+		p.server.Publish(data)
+	}
+}
+
+// applyRevocations reports whether data lacked some of the current records.
+func (p *publisher) applyRevocations(data *rtr.Data) bool {
+	log := p.getRevocations()
+	if data.Revocations == log {
+		return false
+	}
+	data.Revocations, data.Keys = log, rtr.RemoveRevokedKeys(data.Keys, log.Set)
+	data.RetiredKeys = rtr.ListRetiredKeys(log.Set, time.Now().Add(-ledger.RetiredKeyRetention))
+	return true
 }
 
 func convertKeys(validated []rpki.RouterKey) []rtr.Key {

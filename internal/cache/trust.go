@@ -1,8 +1,6 @@
 package cache
 
 import (
-	"crypto/x509"
-
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki"
@@ -16,8 +14,6 @@ type trustFollower struct {
 	node    *daemon.Daemon
 	// applied is the trust material from which the validator has its trust anchor.
 	applied *api.Trust
-	// anchors holds the certificates of the trust anchor's current and earlier keys.
-	anchors []*x509.Certificate
 }
 
 // applyTrust requires p.mutex. On an error the previous trust anchor stays in use.
@@ -41,10 +37,6 @@ func (p *publisher) applyTrust(trust *api.Trust) error {
 		return err
 	}
 	p.trust.applied = trust
-	p.trust.anchors = nil
-	for _, certificate := range p.validator.ListTrustAnchorKeys(trust.TrustAnchor, successions) {
-		p.trust.anchors = append(p.trust.anchors, certificate.Certificate)
-	}
 	p.alarms.Set(p.validator.IsTALOutdated(), alarmTrustAnchorReplaced, daemon.SeverityWarning,
 		"the trust anchor has a new key: replace "+p.trust.talPath+" with the federation's current locator")
 	return nil

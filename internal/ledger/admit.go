@@ -49,6 +49,14 @@ func (w Writer) isOtherMember(actor string) bool {
 	return w.Member != 0 && strings.HasPrefix(actor, "pathseal://as") && !strings.HasPrefix(actor, fmt.Sprintf("pathseal://as%d/", w.Member))
 }
 
+// SelectActor returns the stated actor if the writer may speak for it, and otherwise the writer.
+func (w Writer) SelectActor(stated string) string {
+	if stated == "" || !w.IsCA || w.isOtherMember(stated) {
+		return w.Identity
+	}
+	return stated
+}
+
 // AppendEntries admits each of entries that the rules allow, at the time now. One entry's refusal does not affect the others.
 // refusals has one element per entry, which is nil if the entry is recorded or was already in effect.
 func (s *State) AppendEntries(writer Writer, now time.Time, entries ...Entry) (next *State, refusals []*Refusal) {
@@ -92,9 +100,7 @@ func (s *State) completeEntry(writer Writer, now time.Time, entry *Entry) {
 	entry.Position = 0
 	entry.Time = now
 	entry.Writer = writer.Identity
-	if entry.Actor == "" || !writer.IsCA || writer.isOtherMember(entry.Actor) {
-		entry.Actor = writer.Identity
-	}
+	entry.Actor = writer.SelectActor(entry.Actor)
 	if entry.Kind == KindTLSRevoked {
 		entry.IssuedUntil = cmp.Or(entry.IssuedUntil, now)
 	}

@@ -22,16 +22,17 @@ const (
 	maxRetiredPerMember = 1024
 )
 
-// Notices is what a view says about revocations beyond the RPKI's objects.
+// Notices accompanies a cache's read. A cache with revocation records gets only EndedManifests. The other lists
+// serve caches of release 0.3.0, and decide which commands advance the serial.
 type Notices struct {
-	// Version is the position of the last change, plus a hash of what DeriveNotices adds.
+	// Version changes with the lists.
 	Version uint64 `json:"version"`
 	// Revoked lists the keys that the federation has revoked. A cache drops them, under any ASN.
 	Revoked []KeyRevocation `json:"revoked,omitempty"`
 	// Retired lists, the oldest first, the recently withdrawn keys whose revocation was scheduled and whose
 	// router has had no emergency since.
 	Retired []RetiredKey `json:"retired,omitempty"`
-	// Withheld lists the revoked keys whose withdrawal a recovery has lost. A cache drops them while they are listed.
+	// Withheld lists the revoked keys whose certificate is still published. A cache drops them while they are listed.
 	Withheld []model.KeyID `json:"withheld,omitempty"`
 	// EndedManifests holds, by member, the number of the last manifest whose origins the federation has ended.
 	EndedManifests map[uint32]*big.Int `json:"ended_manifests,omitempty"`
@@ -92,11 +93,7 @@ func (s *State) GetNotices() Notices {
 
 // retireKey lists key as retired if it has become so, and drops the elements that no longer matter.
 func (e *editor) retireKey(key Key, entry *Entry) {
-	router := e.GetRouter(key.Member, key.Router)
-	// The entry that says that a revocation was scheduled can arrive after the revocation and after an emergency.
-	isExposed := router.compromise.Position > key.Revocation.Position ||
-		e.findStatedTime(router.compromise).After(e.findStatedTime(key.Revocation))
-	if key.Cause != CauseScheduled || key.WithdrawnAt.IsZero() || isExposed {
+	if key.Cause != CauseScheduled || key.WithdrawnAt.IsZero() || e.isRouterExposed(&key) {
 		return
 	}
 	isHidden := e.isRetirementInvalid(&key, entry)

@@ -176,8 +176,8 @@ func TestNoticesArriveWithALaterViewAndLeaveStandardRRDPValid(t *testing.T) {
 	require.NoError(t, member.publishKeys(t, []routerKey{leaked}, retired))
 	after := c.requireMirrored(mirror, member)
 	require.Equal(t, before.Attestation.Position.Serial+1, after.Attestation.Position.Serial)
-	require.Len(t, after.Notices.Retired, 1)
-	require.Equal(t, model.KeyID{ASN: firstASN, SKI: retired.SKI}, after.Notices.Retired[0].KeyID)
+	require.Len(t, c.readPreviousNotices(0).Retired, 1)
+	require.Equal(t, model.KeyID{ASN: firstASN, SKI: retired.SKI}, c.readPreviousNotices(0).Retired[0].KeyID)
 	require.Same(t, after.Notices, c.requireMirrored(mirror, member).Notices)
 
 	revocation := c.newFederationRevocation(leaked)
@@ -190,7 +190,7 @@ func TestNoticesArriveWithALaterViewAndLeaveStandardRRDPValid(t *testing.T) {
 	require.NoError(t, mirror.WaitForChange(ctx, after.Attestation.Position))
 	last := c.requireMirrored(mirror, member)
 	require.Empty(t, last.Changes)
-	for _, notices := range []*ledger.Notices{last.Notices, c.requireMirrored(c.newMirror(4), member).Notices} {
+	for _, notices := range []ledger.Notices{c.readPreviousNotices(0), c.readPreviousNotices(4)} {
 		require.Empty(t, notices.Retired)
 		require.Len(t, notices.Revoked, 1)
 		require.NoError(t, notices.Revoked[0].Verify(c.anchor.Certificate.Certificate))

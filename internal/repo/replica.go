@@ -13,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/repo/consensus"
+	"pathseal.example/pathseal/internal/repo/revocations"
 	"pathseal.example/pathseal/internal/repo/store"
 	"pathseal.example/pathseal/internal/report"
 )
@@ -52,6 +53,7 @@ type replica struct {
 	electionTimeout time.Duration
 	transport       *transport
 	reports         *report.Server
+	revocations     *revocations.Server
 	events          chan func()
 	view            atomic.Pointer[replicaView]
 	usages          usageCache
@@ -64,6 +66,8 @@ type replica struct {
 	resumption        resumption
 	// clock gives every time that a replica records or compares with an object's dates.
 	clock clock.Agreement
+	// replayStartState returns the state after the whole log at the start. It is nil once the replica has had a leader.
+	replayStartState atomic.Pointer[func() (*state, error)]
 	// proposals maps a command's RequestID to the chan bool that receives whether it was applied.
 	proposals sync.Map
 
@@ -111,6 +115,10 @@ func openReplica(process *daemon.Daemon, settings *Config) (*replica, error) {
 	}
 	r.storage = storage
 	r.transport = newTransport(r, settings.Replicas)
+	if err := r.openRevocations(settings.DataDirectory.String(), disk); err != nil {
+		_ = storage.Close()
+		return nil, err
+	}
 	r.node = consensus.NewNode(consensus.Options{
 		ID:            r.id,
 		ReplicaCount:  len(settings.Replicas),

@@ -46,7 +46,8 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 		return r.transport.setReplicas(reloaded.Replicas)
 	})
 	err := process.Run(ctx, r.runLoop, r.transport.runSenders, r.monitorAlarms, r.followTrust, r.upgradeFormat,
-		r.monitorQuorum, r.followClocks, r.runRestoration)
+		r.monitorQuorum, r.followClocks, r.runRestoration,
+		r.revocations.Run, r.deriveRevocations, r.runRevocationImport)
 	return errors.Join(err, r.storage.Close())
 }
 
@@ -55,6 +56,7 @@ func (r *replica) registerRoutes(mux *httpapi.Mux) {
 	r.registerClockRoute(mux)
 	registerRRDPRoutes(mux, r)
 	registerWriteRoutes(mux, r)
+	r.revocations.RegisterRoutes(mux)
 	httpapi.HandleQuery(mux, "GET "+api.PathRepoStatus, httpapi.AllowAnyNetwork(), r.serveStatus)
 	mux.Handle("POST "+pathMessages, httpapi.AllowFederation(identity.RoleRepo), errorHandler(r.transport.receiveBatch))
 	for _, path := range report.Paths {

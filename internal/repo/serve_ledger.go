@@ -18,6 +18,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/repo/revocations"
 )
 
 // maxLedgerQueryBytes limits the JSON of a ledger.SummaryQuery.
@@ -209,12 +210,14 @@ func (r *replica) serveLedgerSummary(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	current, err := r.readLedger(request.Context())
+	current, records, err := r.readLedgerAndRecords(request.Context())
 	if err != nil {
 		return err
 	}
+	summary := current.Ledger.BuildSummary(query, r.clock.GetTime())
+	revocations.ApplyRecords(summary.Keys, records)
 	var content bytes.Buffer
-	err = gob.NewEncoder(&content).Encode(current.Ledger.BuildSummary(query, r.clock.GetTime()))
+	err = gob.NewEncoder(&content).Encode(summary)
 	if err == nil {
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
 		writeContent(writer, "application/octet-stream", content.Bytes())
@@ -227,7 +230,7 @@ func (r *replica) findLedgerKeys(request *http.Request) ([]ledger.Key, error) {
 	if len(prefix) == 0 || len(prefix) > 2*len(model.SKI{}) || len(bytes.Trim(prefix, "0123456789abcdef")) > 0 {
 		return nil, httpapi.Errorf(http.StatusBadRequest, "%.64q is not 1 to %d hexadecimal digits of an SKI", prefix, 2*len(model.SKI{}))
 	}
-	current, err := r.readLedger(request.Context())
+	current, records, err := r.readLedgerAndRecords(request.Context())
 	if err != nil {
 		return nil, err
 	}
@@ -237,6 +240,7 @@ func (r *replica) findLedgerKeys(request *http.Request) ([]ledger.Key, error) {
 		return bytes.HasPrefix(digits, prefix)
 	})
 	keys = keys[:min(len(keys), api.MaxLedgerMatchCount)]
+	revocations.ApplyRecords(keys, records)
 	caller := httpapi.GetCaller(request)
 	for index, key := range keys {
 		if !caller.IsFederation() && caller.ASN != key.Member {

@@ -17,6 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
@@ -57,29 +58,13 @@ func (c *responseCache) getLatest(r *replica, epoch uint64, build func(*state) (
 	return current, c.content, nil
 }
 
-// noticeCache holds the notices of the last state that was asked for, since their derivation visits every key of the ledger.
-type noticeCache struct {
-	mutex                 sync.Mutex
-	epoch, ledgerPosition uint64
-	notices               ledger.Notices
-}
-
-func (c *noticeCache) getNotices(current *state) ledger.Notices {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.epoch != current.Position.Epoch || c.ledgerPosition != current.Ledger.GetPosition() {
-		c.epoch, c.ledgerPosition = current.Position.Epoch, current.Ledger.GetPosition()
-		c.notices = current.Ledger.DeriveNotices(time.UnixMilli(int64(c.epoch)))
-	}
-	return c.notices
-}
-
 // rrdpServer serves standard RRDP and its extension, all without a client certificate.
 type rrdpServer struct {
 	replica                                         *replica
 	notification, snapshotNotification, attestation responseCache
 	downloads                                       *downloadLimiter
-	notices                                         noticeCache
+	endedOrigins, previousNotices                   noticeCache[ledger.Notices]
+	slurmKeys                                       noticeCache[[]rpki.SLURMFilter]
 }
 
 func registerRRDPRoutes(mux *httpapi.Mux, r *replica) {
@@ -187,11 +172,17 @@ func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Reque
 	writer.Header().Set(rrdp.HeaderHistoryHash, current.History.Hash)
 	writer.Header().Set(rrdp.HeaderReplicaCount, strconv.Itoa(len(current.ReplicaNames)))
 	writer.Header().Set(api.HeaderTrustHash, current.Trust.formatHash())
-	cursor := rrdp.ParseCursor(request.URL.Query())
+	records := s.replica.getRevocations(current)
+	writer.Header().Set(rrdp.HeaderRevocationCursor, records.GetEnd().String())
+	query := request.URL.Query()
+	cursor := rrdp.ParseCursor(query)
 	s.detectRollback(request, cursor.Position, current.Position)
 	return s.downloads.serveDocument(writer, request, func() *rrdp.Document {
 		document := current.buildUpdate(cursor)
-		known, notices := request.URL.Query().Get(rrdp.ParameterNotices), s.notices.getNotices(current)
+		known, notices := query.Get(rrdp.ParameterEndedOrigins), s.endedOrigins.getValue(current, records, buildEndedOrigins)
+		if query.Has(rrdp.ParameterNotices) {
+			known, notices = query.Get(rrdp.ParameterNotices), s.previousNotices.getValue(current, records, buildPreviousNotices)
+		}
 		if known != "" && (document.IsSnapshot || known != strconv.FormatUint(notices.Version, 10)) {
 			writeNotices(writer, notices)
 		}

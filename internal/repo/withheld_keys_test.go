@@ -1,7 +1,9 @@
 package repo
 
 import (
+	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -11,8 +13,10 @@ import (
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
 func TestRestoredPointWithholdsAKeyThatItsReplicaHasRevoked(t *testing.T) {
@@ -27,12 +31,13 @@ func TestRestoredPointWithholdsAKeyThatItsReplicaHasRevoked(t *testing.T) {
 	})}
 
 	recovered.Position.Epoch = NewEpoch() + 1
-	var notices noticeCache
-	require.Empty(t, notices.getNotices(&recovered).Withheld)
+	require.Empty(t, recovered.Ledger.ListRevokedKeys(0))
 	changes := publication.DiffObjects(previous, objects)
 	proposal := testutil.Must(publications.buildCommand(&recovered, firstASN, changes, time.Now().Add(time.Minute)))
 	proposal.Epoch = recovered.Position.Epoch
-	require.Equal(t, []model.KeyID{{ASN: firstASN, SKI: stolen.SKI}}, notices.getNotices(recovered.applyCommand(proposal)).Withheld)
+	revoked := recovered.applyCommand(proposal).Ledger.ListRevokedKeys(0)
+	require.Len(t, revoked, 1)
+	require.Equal(t, model.KeyID{ASN: firstASN, SKI: stolen.SKI}, revoked[0].KeyID)
 }
 
 func TestRecoveryThatLosesAWithdrawalWithholdsTheKey(t *testing.T) {
@@ -43,14 +48,35 @@ func TestRecoveryThatLosesAWithdrawalWithholdsTheKey(t *testing.T) {
 	requireAppended(t, member.client, ledger.Entry{
 		Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: stolen.SKI, Cause: ledger.CauseEmergency,
 	})
-	require.Empty(t, c.requireMirrored(mirror, member).Notices.Withheld)
+	require.Equal(t, []model.KeyID{{ASN: firstASN, SKI: stolen.SKI}}, c.readPreviousNotices(0).Withheld)
 
 	c.killReplicas(allReplicas...)
 	c.wipeDisks(listOtherReplicas(0)...)
 	require.NoError(t, Recover(&c.replicas[0].settings, nil))
 	c.startReplicas(allReplicas...)
-	require.Equal(t, []model.KeyID{{ASN: firstASN, SKI: stolen.SKI}}, c.requireMirrored(mirror, member).Notices.Withheld)
+	c.requireMirrored(mirror, member)
+	require.Equal(t, []model.KeyID{{ASN: firstASN, SKI: stolen.SKI}}, c.readPreviousNotices(1).Withheld)
+	c.waitForRecord(1, stolen, revocation.CauseEmergency)
 	var slurm []byte
 	testutil.WaitForSuccess(t, testTimeout, func() (err error) { slurm, err = c.fetchFile(0, api.PathSLURM); return err })
 	require.Contains(t, string(slurm), base64.RawURLEncoding.EncodeToString(stolen.SKI[:]))
+}
+
+func TestEachEndOfOriginsChangesTheVersionOfTheNotices(t *testing.T) {
+	first := new(ledger.State).ApplyEntries(ledger.Entry{Kind: ledger.KindOriginsEnded, Member: 1, Subject: "7"})
+	second := first.ApplyEntries(ledger.Entry{Kind: ledger.KindOriginsEnded, Member: 1, Subject: "9"})
+	require.NotEqual(t, buildEndedOrigins(first, nil).Version, buildEndedOrigins(second, nil).Version)
+	require.NotEqual(t, buildPreviousNotices(first, nil).Version, buildPreviousNotices(second, nil).Version)
+}
+
+// readPreviousNotices reads as a cache of release 0.3.0 does.
+func (c *cluster) readPreviousNotices(index int) (notices ledger.Notices) {
+	testutil.WaitForSuccess(c.t, testTimeout, func() error {
+		content, err := c.fetchFile(index, rrdp.PathUpdate+"?"+rrdp.ParameterNotices+"=0")
+		if err != nil {
+			return err
+		}
+		return json.NewDecoder(bytes.NewReader(content)).Decode(&notices)
+	})
+	return notices
 }

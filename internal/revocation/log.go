@@ -4,7 +4,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
+
+	"pathseal.example/pathseal/internal/model"
 )
 
 // MaxPageRecordCount limits the records of one response or PDU.
@@ -51,13 +55,31 @@ func (l *Log) AppendRecords(records []*Record) (next *Log, changed []*Record) {
 		return l, nil
 	}
 	next = &Log{union, l.versions}
-	var input []byte
-	for _, record := range changed {
-		input = appendRecord(binary.BigEndian.AppendUint64(input[:0], next.GetEnd().Hash), record, record.Justification)
-		digest := sha256.Sum256(input)
-		next.versions = append(next.versions, version{record, binary.BigEndian.Uint64(digest[:])})
-	}
+	next.appendVersions(changed)
 	return next, changed
+}
+
+// NewLog returns the result of calling AppendRecords for each of groups, without copying the set each time.
+func NewLog(groups ...[]*Record) *Log {
+	log, latest := &Log{}, map[model.KeyID]*Record{}
+	for _, records := range groups {
+		changed := listChanges(records, func(id model.KeyID) *Record { return latest[id] })
+		for _, record := range changed {
+			latest[record.KeyID] = record
+		}
+		log.appendVersions(changed)
+	}
+	log.Set = slices.SortedFunc(maps.Values(latest), compareRecords)
+	return log
+}
+
+func (l *Log) appendVersions(records []*Record) {
+	var input []byte
+	for _, record := range records {
+		input = appendRecord(binary.BigEndian.AppendUint64(input[:0], l.GetEnd().Hash), record, record.Justification)
+		digest := sha256.Sum256(input)
+		l.versions = append(l.versions, version{record, binary.BigEndian.Uint64(digest[:])})
+	}
 }
 
 func (l *Log) getCursor(length int) Cursor {

@@ -64,6 +64,6 @@ type Page struct {
 	Start   Cursor `json:"start"`
 	Next    Cursor `json:"next"`
 	HasMore bool   `json:"has_more,omitempty"`
-	// HasLeader is false for a replica that may be cut off from the others.
-	HasLeader bool `json:"has_leader,omitempty"`
+	// Position is the replica's, or zero if it has no leader and so may be cut off from the others.
+	Position model.Position `json:"position,omitzero"`
 }

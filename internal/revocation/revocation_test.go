@@ -59,6 +59,7 @@ func TestReaderOfChangesReachesTheSameSet(t *testing.T) {
 	log := &Log{}
 	var copied Set
 	var cursor Cursor
+	var groups [][]*Record
 	for _, count := range []int{3, 3 * MaxPageRecordCount, 1, 50} {
 		var changed []*Record
 		log, changed = log.AppendRecords(generateRecords(random, count, 8*MaxPageRecordCount))
@@ -73,6 +74,8 @@ func TestReaderOfChangesReachesTheSameSet(t *testing.T) {
 		}
 		require.Equal(t, log.Set, copied)
 		require.Equal(t, len(changed), readCount)
+		groups = append(groups, changed)
+		require.Equal(t, log, NewLog(groups...), "a restarted node has the same cursors")
 	}
 }
 

@@ -33,17 +33,23 @@ func (s Set) IncludesRecord(record *Record) bool {
 	return current != nil && current.Merge(record) == current
 }
 
-// AddRecords returns the union, and its records that s lacks in that version. Without any, the union is s itself.
-func (s Set) AddRecords(records []*Record) (union Set, changed []*Record) {
+// listChanges returns, sorted, the versions that records add to what findRecord returns.
+func listChanges(records []*Record, findRecord func(model.KeyID) *Record) (changed []*Record) {
 	for _, record := range slices.SortedFunc(slices.Values(records), compareRecords) {
 		if last := len(changed) - 1; last >= 0 && changed[last].KeyID == record.KeyID {
 			changed[last] = changed[last].Merge(record)
-		} else if current := s.FindRecord(record.KeyID); current == nil {
+		} else if current := findRecord(record.KeyID); current == nil {
 			changed = append(changed, record)
 		} else if merged := current.Merge(record); merged != current {
 			changed = append(changed, merged)
 		}
 	}
+	return changed
+}
+
+// AddRecords returns the union, and its records that s lacks in that version. Without any, the union is s itself.
+func (s Set) AddRecords(records []*Record) (union Set, changed []*Record) {
+	changed = listChanges(records, s.FindRecord)
 	if len(changed) == 0 {
 		return s, nil
 	}

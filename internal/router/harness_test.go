@@ -95,6 +95,7 @@ type harness struct {
 	serial                      uint64
 	roas                        []roa.Payload
 	retiredKeys                 []rtr.RetiredKey
+	lostKeys                    []*testKey
 	originKey, upstreamKey, key *testKey
 	stop                        func()
 	// peerFeatures are offered by the peers that connect from now on.
@@ -183,6 +184,7 @@ func (h *harness) publishKeys(keys ...*testKey) {
 	for _, key := range keys {
 		data.Keys = append(data.Keys, rtr.Key{KeyID: key.getID(), PublicKey: key.point, ExpiresAt: key.expiresAt})
 	}
+	h.addRevocations(&data)
 	h.cache.Publish(data)
 	waitForValue(h.t, "reported serial", h.serial, func() uint64 {
 		serial := h.getReport().Position.Serial

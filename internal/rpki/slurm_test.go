@@ -17,6 +17,7 @@ func TestSLURMFileHasEveryRequiredMember(t *testing.T) {
 		"validationOutputFilters": {"prefixFilters": [], "bgpsecFilters": [
 			{"SKI": "-_v7-_v7-_v7-_v7-_v7-_v7-_s", "comment": "key `+key.SKI.String()+` of AS64500, revoked by the federation"}]},
 		"locallyAddedAssertions": {"prefixAssertions": [], "bgpsecAssertions": []}}`,
-		string(testutil.Must(EncodeSLURM([]model.KeyID{key}, base64.RawURLEncoding))))
+		string(testutil.Must(EncodeSLURM([]SLURMFilter{{key, true}}, base64.RawURLEncoding))))
+	require.Contains(t, string(testutil.Must(EncodeSLURM([]SLURMFilter{{KeyID: key}}, base64.RawURLEncoding))), `"asn": `)
 	require.Contains(t, string(testutil.Must(EncodeSLURM(nil, base64.RawURLEncoding))), `"bgpsecFilters": []`)
 }

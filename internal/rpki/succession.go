@@ -170,20 +170,3 @@ func (t *TAL) FollowSuccessions(first []byte, successions []Succession) (*Certif
 	}
 	return current, nil
 }
-
-// ListTrustAnchorKeys returns the certificate of the trust anchor in use and those of its earlier keys, for the arguments
-// of the last successful SetTrustAnchor. A locator of a later key does not name the earlier ones, but that key's label does.
-func (v *Validator) ListTrustAnchorKeys(first []byte, successions []Succession) []*Certificate {
-	certificates := []*Certificate{v.trustAnchor}
-	enrolled, err := ParseCertificate(first)
-	if err != nil || enrolled.SKI != v.trustAnchor.GetEnrolmentSKI() {
-		return certificates
-	}
-	locator := NewTAL(enrolled)
-	for count := range successions {
-		if earlier, err := locator.FollowSuccessions(first, successions[:count]); err == nil {
-			certificates = append(certificates, earlier)
-		}
-	}
-	return certificates
-}

@@ -64,18 +64,6 @@ func TestBothLocatorsValidateWhileTheAnchorKeyIsReplaced(t *testing.T) {
 	require.False(t, tree.IsTALOutdated())
 }
 
-func TestLocatorOfALaterKeyAuthenticatesOnlyItsRealPredecessors(t *testing.T) {
-	tree := newTestTree(t)
-	next, succession := tree.anchor.createSuccessor()
-	successions := []Succession{succession}
-	validator := testutil.Must(NewValidator(NewTAL(next.Certificate), tree.anchor.Certificate.Raw, succession))
-	keys := validator.ListTrustAnchorKeys(tree.anchor.Certificate.Raw, successions)
-	require.Len(t, keys, 2)
-	require.Equal(t, [][20]byte{next.Certificate.SKI, tree.anchor.Certificate.SKI}, [][20]byte{keys[0].SKI, keys[1].SKI})
-	other, _ := tree.members[0].createSuccessor()
-	require.Len(t, validator.ListTrustAnchorKeys(other.Certificate.Raw, successions), 1)
-}
-
 func TestSuccessionNeedsTheSignatureOfThePreviousKey(t *testing.T) {
 	tree := newTestTree(t)
 	_, genuine := tree.anchor.createSuccessor()

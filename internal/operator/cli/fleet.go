@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -86,7 +87,11 @@ func (o fleetOptions) openFleet() (*fleet.Fleet, error) {
 		return nil, config.InputErrorf("the credentials in %s expired at %s: renew them with 'tls issue'", credentialsDirectory,
 			expiry.Format(time.RFC3339))
 	}
-	return fleet.OpenServers(o.servers, credentials, o.timeout)
+	daemons, err := fleet.OpenServers(o.servers, credentials, o.timeout)
+	if err == nil {
+		daemons.RememberReplicas(filepath.Join(credentialsDirectory, fleet.ReplicaFileName))
+	}
+	return daemons, err
 }
 
 // printRows prints the rows that a fleet query returned, and then returns

@@ -1,11 +1,8 @@
 package cli
 
 import (
-	"context"
-
 	"github.com/spf13/cobra"
 
-	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/operator/fleet"
 )
@@ -19,32 +16,23 @@ func newKeyRevokeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			authority, err := findRevokingCA(command.Context(), daemons, request.SKI, isAsFederation)
+			key, err := daemons.RevokeKey(command.Context(), request, isAsFederation)
 			if err != nil {
 				return err
 			}
-			var key api.Key
-			if err := authority.Post(command.Context(), api.PathKeyRevoke, request, &key); err != nil {
-				return err
-			}
-			err = printResult(command, key, func(output *textOutput) {
+			return printResult(command, key, func(output *textOutput) {
 				output.addLine("Revoked key %s of AS%d.", key.SKI, key.ASN)
 				if isAsFederation {
 					output.addLine("A router that signed with it continues unsigned until its CA gives it a key. " +
 						"'pathseal key show' counts the routes that still depend on it.")
+				} else if key.IsUnconfirmedByCA {
+					output.addLine("Its CA has not confirmed that. Until it does, standard validators accept the key, " +
+						"and a router that signed with it continues unsigned.")
 				}
 			})
-			return err
 		})
 	command.Flags().BoolVar(&isAsFederation, "as-federation", false,
-		"revoke any member's key at the trust anchor, without that member's CA")
+		"revoke any member's key with the federation's credentials, without that member's CA")
 	addJustificationFlags(command, &request.Justification)
 	return command
-}
-
-func findRevokingCA(ctx context.Context, daemons *fleet.Fleet, ski model.SKI, isAsFederation bool) (*fleet.Endpoint, error) {
-	if isAsFederation {
-		return daemons.FindTrustAnchor(ctx)
-	}
-	return daemons.FindKeyCA(ctx, ski)
 }

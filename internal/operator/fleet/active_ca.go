@@ -80,7 +80,7 @@ func (g *caGroup) fetchLease(ctx context.Context, endpoint *Endpoint) (status ap
 	if err != nil || !g.include(node) {
 		return status, err
 	}
-	err = endpoint.Get(ctx, api.PathLease, &status)
+	status, err = endpoint.fetchLease(ctx)
 	return status, httpapi.ExplainMissingPath(err)
 }
 

@@ -33,6 +33,8 @@ type Endpoint struct {
 	getClient func() (*httpapi.Client, error)
 	// trust is set for a federation operator's credentials.
 	trust *trustReader
+	// repository is nil until a CA has named its replicas.
+	repository atomic.Pointer[[]string]
 	// group is set if requests go to the active CA among several, which is then active.
 	group  *caGroup
 	active atomic.Pointer[Endpoint]

@@ -34,6 +34,8 @@ type Fleet struct {
 	Notify func(string)
 	// GetCredentials returns the credentials that read the ledger.
 	GetCredentials func() (*identity.Credentials, error)
+	// GetMemberCredentials is set if the fleet has an operator's credentials for every member.
+	GetMemberCredentials func(asn uint32) (*identity.Credentials, error)
 
 	// source names where the list of daemons came from, for error messages.
 	source string
@@ -46,6 +48,9 @@ type Fleet struct {
 	trust *trustReader
 	// repository reaches the replicas that answered last. It is nil before the first read of the ledger.
 	repository atomic.Pointer[publication.Client]
+	// rememberedReplicas is the content of the file at replicaPath, if that is set.
+	replicaPath        string
+	rememberedReplicas []string
 }
 
 // Node is a daemon whose identity is known in advance.
@@ -100,8 +105,9 @@ func OpenServers(servers []string, credentials *identity.Credentials, timeout ti
 	return fleet, nil
 }
 
-// Close closes the idle connections.
+// Close closes the idle connections, and saves the known replicas.
 func (f *Fleet) Close() {
+	f.saveReplicas()
 	f.closeClient()
 	if client := f.repository.Load(); client != nil {
 		client.Close()

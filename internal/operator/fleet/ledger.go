@@ -110,8 +110,7 @@ func (e *Endpoint) listReplicas(ctx context.Context) ([]string, error) {
 	case identity.RoleRepo:
 		return []string{e.Address}, nil
 	case identity.RoleCA:
-		var status api.LeaseStatus
-		err = e.Get(ctx, api.PathLease, &status)
+		status, err := e.fetchLease(ctx)
 		return status.Repository, err
 	}
 	return nil, err

@@ -29,7 +29,7 @@ type Options struct {
 	Cycle     time.Duration
 	// Credentials may be nil if every cache has the transport "tcp".
 	Credentials *identity.Credentials
-	// DataDirectory, if set, holds the withdrawn keys across restarts.
+	// DataDirectory, if set, holds the revocation records and the withdrawn keys across restarts.
 	DataDirectory string
 	Logger        *slog.Logger
 }
@@ -43,6 +43,7 @@ type Client struct {
 	probesChanged chan struct{}
 	cachesChanged chan struct{}
 	saveRequested chan struct{}
+	stateFile     *stateFile // nil without a data directory
 	timer         *time.Timer
 
 	mutex       sync.Mutex
@@ -66,7 +67,7 @@ func NewClient(options Options) *Client {
 		timer:         time.NewTimer(options.Cycle),
 		selector:      selector{cycle: model.Cycle(options.Cycle), startedAt: options.StartedAt, needsKeys: options.NeedsKeys},
 	}
-	client.loadWithdrawals()
+	client.loadState()
 	client.SetCaches(options.Caches, options.ROASources...)
 	return client
 }
@@ -83,7 +84,7 @@ func (c *Client) SetViewWait(viewWait time.Duration) {
 func (c *Client) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	group.Go(func() { c.saveWithdrawals(ctx) })
+	group.Go(func() { c.saveState(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

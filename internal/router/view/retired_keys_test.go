@@ -6,19 +6,37 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
+// deliverRetired is an update from a cache of release 0.3.0.
 func (f *selectorFixture) deliverRetired(index int, serial uint64, keys []Key, retiredIDs ...model.KeyID) {
 	var retired []rtr.RetiredKey
 	for _, id := range retiredIDs {
 		retired = append(retired, rtr.RetiredKey{KeyID: id, RevokedAt: f.now.Wall})
 	}
-	f.setUpdate(index, &rtr.Update{Extended: true, HasRetiredKeys: true, Version: 1, Data: rtr.Data{Keys: keys, RetiredKeys: retired,
+	f.setUpdate(index, &rtr.Update{Extended: true, Version: 1, Data: rtr.Data{Keys: keys, RetiredKeys: retired,
 		ROAs: &roa.Table{}, ReadAt: f.now.Boot, Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: serial}}}})
+}
+
+// receiveRecords precedes an update or an error of the cache.
+func (f *selectorFixture) receiveRecords(index int, cause revocation.Cause, keys ...Key) {
+	var records []*revocation.Record
+	for _, key := range keys {
+		records = append(records, &revocation.Record{KeyID: key.KeyID, PublicKey: key.PublicKey, Cause: cause,
+			RevokedAt: revocation.TruncateTime(f.now.Wall), ExpiresAt: revocation.TruncateTime(f.now.Wall.Add(withdrawalLifetime))})
+	}
+	address := f.sources[index].address
+	f.records.addRecords(address, records, revocation.Cursor{Length: f.records.byCache[address].cursor.Length + uint64(len(keys))})
+}
+
+// deliverRevoked is an update with keys, from a cache that has an emergency's record for each of revoked.
+func (f *selectorFixture) deliverRevoked(index int, serial uint64, keys []Key, revoked ...byte) {
+	f.receiveRecords(index, revocation.CauseEmergency, createKeys(revoked...)...)
+	f.deliverAttested(index, serial, 0, keys)
 }
 
 func TestChangeOfRetiredKeysAloneChangesTheView(t *testing.T) {
@@ -34,29 +52,30 @@ func TestChangeOfRetiredKeysAloneChangesTheView(t *testing.T) {
 	assert.NotEqual(t, before.KeysVersion, f.view.KeysVersion)
 }
 
-func TestCacheWithRetiredKeysWinsAtEqualPosition(t *testing.T) {
+func TestCacheWithRecordsWinsAtEqualPosition(t *testing.T) {
 	f := newSelectorFixture(t)
-	retired := createKeys(1)[0].KeyID
-	f.deliverAttested(0, 5, time.Second, createKeys(2))
-	assert.False(t, f.view.IsRetired(retired))
-	f.deliverRetired(1, 5, createKeys(2), retired)
-	assert.True(t, f.view.IsRetired(retired))
+	f.deliverRetired(0, 5, createKeys(2))
 	f.advanceTime(time.Second)
-	f.deliverAttested(0, 5, 0, createKeys(2))
-	assert.True(t, f.view.IsRetired(retired))
+	f.deliverAttested(1, 5, 0, createKeys(2))
+	f.advanceTime(time.Second)
+	f.deliverRetired(0, 5, createKeys(2))
+	assert.Same(t, f.sources[1], f.selected)
 }
 
-func TestKeyThatOutlastsItsRetirementDoesNotDisplaceAStolenKey(t *testing.T) {
+func TestRetiredKeyIsKnownWithoutHavingBeenHeldAndDisplacesNoStolenKey(t *testing.T) {
 	f := newSelectorFixture(t)
-	keys := createKeys(1, 2, 3, 4)
-	stolen, scheduled, exposed := keys[0].KeyID, keys[1].KeyID, keys[2].KeyID
-	f.deliverRetired(0, 5, keys)
-	f.deliverRetired(0, 6, keys[1:])
+	keys := createKeys(1, 2, 3)
+	f.deliverRevoked(0, 5, createKeys(4), 1)
 	f.advanceTime(time.Second)
-	f.deliverRetired(0, 7, keys[2:], scheduled)
-	f.now.Wall, f.now.Boot = f.now.Wall.Add(ledger.RetiredKeyRetention), f.now.Boot+ledger.RetiredKeyRetention
-	f.deliverRetired(0, 8, keys[3:], exposed)
-	assert.Equal(t, []model.KeyID{stolen}, f.view.ListRevokedKeys(1))
-	f.deliverRetired(0, 9, keys[3:]) // An emergency ends the retirement early.
-	assert.Equal(t, []model.KeyID{exposed, stolen, scheduled}, f.view.ListRevokedKeys(3))
+	f.receiveRecords(0, revocation.CauseScheduled, keys[1:]...)
+	f.advanceTime(0)
+	assert.Equal(t, [][65]byte{keys[1].PublicKey}, f.view.ListWithdrawnPoints(keys[1].KeyID))
+	assert.True(t, f.view.IsRetired(keys[2].KeyID))
+	assert.Equal(t, []model.KeyID{keys[0].KeyID}, f.view.ListRevokedKeys(3))
+
+	version := f.view.KeysVersion
+	f.deliverRevoked(1, 1, nil, 3) // An emergency ends the retirement, whichever cache tells of it.
+	assert.NotEqual(t, version, f.view.KeysVersion)
+	assert.Equal(t, []model.KeyID{keys[1].KeyID}, f.view.ListRetiredKeys())
+	assert.Equal(t, []model.KeyID{keys[2].KeyID, keys[0].KeyID}, f.view.ListRevokedKeys(3))
 }

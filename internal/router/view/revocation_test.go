@@ -1,7 +1,6 @@
 package view
 
 import (
-	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -19,7 +19,7 @@ import (
 // The indexes of the sources of newMixedFixture.
 const (
 	ledgerCache = iota
-	previousReleaseCache
+	backupCache
 	firstStandardCache
 	secondStandardCache
 	cacheCount
@@ -35,18 +35,14 @@ func newMixedFixture(t *testing.T) *selectorFixture {
 	return f
 }
 
-// restartRouter keeps only what the withdrawal file holds.
+// restartRouter keeps only what the state file holds.
 func (f *selectorFixture) restartRouter() {
-	next := selector{cycle: f.cycle, startedAt: f.now.Boot, attestedWait: 9 * time.Second,
-		withdrawals: f.withdrawals, savedView: f.savedView, savedSource: f.savedSource}
-	if f.view != nil {
-		text, err := encodeWithdrawalFile(f.view)
-		require.NoError(f.t, err)
-		var file withdrawalFile
-		require.NoError(f.t, json.Unmarshal(text, &file))
-		next.savedView = View{}
-		next.restoreWithdrawals(file)
-	}
+	current := f.getSavedState()
+	f.frames, f.saved = append(f.frames, current.encodeChange(f.saved)), current
+	changes, err := parseChanges(f.frames)
+	require.NoError(f.t, err)
+	next := selector{cycle: f.cycle, startedAt: f.now.Boot, attestedWait: 9 * time.Second}
+	next.restoreState(changes)
 	for index := range cacheCount {
 		next.sources = append(next.sources, createSource(index))
 	}
@@ -60,10 +56,10 @@ func (f *selectorFixture) deliverLater(index int, numbers ...byte) {
 
 func TestStaleAttestedViewOutranksOlderStandardData(t *testing.T) {
 	f := newMixedFixture(t)
-	f.deliverRetired(ledgerCache, 1, createKeys(1, 9))
+	f.deliverRevoked(ledgerCache, 1, createKeys(1, 9))
 	f.deliverLater(firstStandardCache, 1, 9)
 	f.advanceTime(time.Minute)
-	f.deliverRetired(ledgerCache, 2, createKeys(2, 9))
+	f.deliverRevoked(ledgerCache, 2, createKeys(2, 9), 1)
 	f.advanceTime(3 * testCycle)
 	f.deliverLater(firstStandardCache, 1, 9)
 	f.deliverLater(secondStandardCache, 1, 9)
@@ -74,8 +70,8 @@ func TestStaleAttestedViewOutranksOlderStandardData(t *testing.T) {
 
 func TestRestartedRouterWaitsForAttestedView(t *testing.T) {
 	f := newMixedFixture(t)
-	f.deliverRetired(ledgerCache, 1, createKeys(1, 9))
-	f.deliverRetired(ledgerCache, 2, createKeys(2, 9))
+	f.deliverRevoked(ledgerCache, 1, createKeys(1, 9))
+	f.deliverRevoked(ledgerCache, 2, createKeys(2, 9), 1)
 	f.restartRouter()
 	f.deliverStandard(firstStandardCache, 1, createKeys(1, 9))
 	require.Nil(t, f.view)
@@ -87,7 +83,7 @@ func TestRestartedRouterWaitsForAttestedView(t *testing.T) {
 
 func TestReloadKeepsFreshAttestedView(t *testing.T) {
 	f := newMixedFixture(t)
-	f.deliverRetired(ledgerCache, 2, createKeys(2, 9))
+	f.deliverRevoked(ledgerCache, 2, createKeys(2, 9))
 	f.deliverLater(firstStandardCache, 9)
 	f.sources[ledgerCache] = createSource(ledgerCache)
 	f.advanceTime(0)
@@ -132,6 +128,8 @@ func TestEndOfFreshViewIsForeseen(t *testing.T) {
 type repositoryState struct {
 	// objects are the published keys, of which federationRevoked are revoked only in the ledger.
 	objects, federationRevoked []Key
+	// revoked has every key with a record.
+	revoked []Key
 	// lostASN is a network whose manifest has expired, or 0.
 	lostASN uint32
 	// lastCurrentAt is the latest time at which a read returned this state.
@@ -141,7 +139,7 @@ type repositoryState struct {
 // listKeys returns what a cache serves. Only the first standard cache has the SLURM file.
 func (s repositoryState) listKeys(cache int) []Key {
 	return slices.DeleteFunc(slices.Clone(s.objects), func(key Key) bool {
-		return key.ASN == s.lostASN || (cache == ledgerCache || cache == firstStandardCache) && slices.Contains(s.federationRevoked, key)
+		return key.ASN == s.lostASN || cache != secondStandardCache && slices.Contains(s.federationRevoked, key)
 	})
 }
 
@@ -159,8 +157,10 @@ func (s repositoryState) deriveNext(random *rand.Rand, number byte) repositorySt
 		slices.SortFunc(s.objects, compareKeyIDs)
 	case action == 5:
 		s.federationRevoked = append(slices.Clone(s.federationRevoked), key)
+		s.revoked = append(slices.Clone(s.revoked), key)
 	default:
 		s.objects = slices.Delete(s.objects, index, index+1)
+		s.revoked = append(slices.Clone(s.revoked), key)
 	}
 	return s
 }
@@ -170,7 +170,8 @@ func (f *selectorFixture) deliverState(cache, serial int, state repositoryState)
 		f.deliverStandard(cache, 1, state.listKeys(cache))
 		return
 	}
-	update := &rtr.Update{Extended: true, HasRetiredKeys: cache == ledgerCache, Version: 1, Data: rtr.Data{
+	f.receiveRecords(cache, revocation.CauseEmergency, state.revoked...)
+	update := &rtr.Update{Extended: true, HasRevocations: true, Version: 1, Data: rtr.Data{
 		Keys: state.listKeys(cache), ROAs: &roa.Table{}, ReadAt: state.lastCurrentAt - time.Millisecond,
 		Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: uint64(serial)}}}}
 	if state.lostASN != 0 {
@@ -257,32 +258,53 @@ func checkKeysReturn(f *selectorFixture, cache int, history []repositoryState, s
 
 func TestRolledBackRepositoryRestoresNoKeyAfterARestart(t *testing.T) {
 	f := newMixedFixture(t)
-	f.deliverRetired(ledgerCache, 1, createKeys(1, 9))
-	f.deliverRetired(ledgerCache, 2, createKeys(9))
+	f.deliverRevoked(ledgerCache, 1, createKeys(1, 9))
+	f.deliverRevoked(ledgerCache, 2, createKeys(9), 1)
 	f.restartRouter()
 	f.advanceTime(time.Minute)
-	f.deliverRetired(ledgerCache, 1, createKeys(1, 9))
+	f.deliverRevoked(ledgerCache, 1, createKeys(1, 9))
 	f.expectView(0, 9)
 }
 
 func TestRolledBackRepositoryRestoresNoKeyWhenItsSerialCatchesUp(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		f := newMixedFixture(t)
-		f.deliverRetired(ledgerCache, 1, createKeys(1, 9))
-		f.deliverRetired(ledgerCache, 2, createKeys(9))
+		f.deliverRevoked(ledgerCache, 1, createKeys(1, 9))
+		f.deliverRevoked(ledgerCache, 2, createKeys(9), 1)
 		if isRestarted {
 			f.restartRouter()
 		}
 		f.advanceTime(time.Minute)
-		f.deliverRetired(ledgerCache, 1, createKeys(1, 9))
-		f.restartRouter()
-		f.advanceTime(time.Minute)
-		f.deliverRetired(ledgerCache, 3, createKeys(1, 8, 9))
+		f.deliverRevoked(ledgerCache, 3, createKeys(1, 8, 9))
 		f.expectView(0, 8, 9)
 	}
 }
 
-func TestLaggingCacheIsNoEvidenceOfARollback(t *testing.T) {
+func TestRemovingACacheRemovesOnlyTheRecordsThatNoOtherHasSupplied(t *testing.T) {
+	f := newMixedFixture(t)
+	f.deliverRevoked(ledgerCache, 1, createKeys(9), 1, 2)
+	f.deliverRevoked(backupCache, 2, createKeys(2, 9), 1)
+	f.expectView(0, 9)
+	f.restartRouter()
+	f.sources = f.sources[1:]
+	f.advanceTime(0)
+	f.restartRouter() // The cache is configured again.
+	f.deliverRevoked(backupCache, 3, createKeys(1, 2, 9))
+	f.expectView(0, 2, 9)
+	require.Zero(t, f.records.byCache[f.sources[ledgerCache].address].cursor)
+}
+
+func TestRecordOfACacheWithoutDataAppliesToAStandardView(t *testing.T) {
+	f := newMixedFixture(t)
+	f.deliverLater(firstStandardCache, 1, 9)
+	f.receiveRecords(ledgerCache, revocation.CauseFederation, createKeys(1)...)
+	f.setUpdate(ledgerCache, nil)
+	f.expectView(0, 9)
+	f.deliverLater(firstStandardCache, 1, 2, 9)
+	f.expectView(0, 2, 9)
+}
+
+func TestKeyThatAFaultyCacheHasOmittedReturns(t *testing.T) {
 	f := newSelectorFixture(t)
 	f.deliverAttested(0, 1, 0, createKeys(1, 9))
 	f.advanceTime(time.Minute)
@@ -295,7 +317,7 @@ func TestLaggingCacheIsNoEvidenceOfARollback(t *testing.T) {
 
 func TestKeyThatLeftDuringARestartBehindAStandardCacheCountsAsRevoked(t *testing.T) {
 	f := newMixedFixture(t)
-	f.deliverRetired(ledgerCache, 1, createKeys(1, 9))
+	f.deliverRevoked(ledgerCache, 1, createKeys(1, 9))
 	f.restartRouter()
 	f.deliverLater(firstStandardCache, 9)
 	f.expectView(0, 9)

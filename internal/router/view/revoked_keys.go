@@ -7,8 +7,8 @@ import (
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
-// ListRevokedKeys returns up to limit of the keys that have left the view by a revocation and are not retired,
-// the latest first. Those whose revocation is known to have been scheduled follow all others. A nil view has none.
+// ListRevokedKeys returns up to limit of the keys that are revoked, or may be, and are not retired, the latest first.
+// A nil view has none.
 func (v *View) ListRevokedKeys(limit int) (ids []model.KeyID) {
 	if v == nil {
 		return nil
@@ -19,15 +19,14 @@ func (v *View) ListRevokedKeys(limit int) (ids []model.KeyID) {
 			revoked[id] = entry
 		}
 	}
-	var scheduledIDs []model.KeyID
-	for _, entry := range slices.Backward(revoked.listOldestFirst()) {
-		if entry.IsScheduled {
-			scheduledIDs = append(scheduledIDs, entry.KeyID)
-		} else {
-			ids = append(ids, entry.KeyID)
+	for _, record := range v.records {
+		if !record.IsRetired() {
+			revoked[record.KeyID] = withdrawal{KeyID: record.KeyID, WithdrawnAt: record.RevokedAt}
 		}
 	}
-	ids = append(ids, scheduledIDs...)
+	for _, entry := range slices.Backward(revoked.listOldestFirst()) {
+		ids = append(ids, entry.KeyID)
+	}
 	return ids[:min(len(ids), limit)]
 }
 

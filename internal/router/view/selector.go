@@ -53,7 +53,10 @@ type selector struct {
 	contentChangedAt time.Duration
 	// nextKeyExpiry is the earliest expiry in view.Keys, or zero if there is none.
 	nextKeyExpiry time.Time
-	withdrawals   withdrawalSet
+	records       recordUnion
+	// recordedRetiredKeys lists the retired keys in view.records.
+	recordedRetiredKeys []rtr.RetiredKey
+	withdrawals         withdrawalSet
 	// savedView has the key IDs and the epoch of an earlier process's last view, and savedSource the address of its cache.
 	savedView   View
 	savedSource string
@@ -63,9 +66,12 @@ func (s *selector) getLastView() *View { return cmp.Or(s.view, &s.savedView) }
 
 // updateView reevaluates the view and the origins after a change of the sources or of the time.
 func (s *selector) updateView(now Instant) {
+	s.records.removeRecords(s.sources, now.Wall)
+	if s.view != nil && !sortedset.IsSame(s.view.records, s.records.all) {
+		s.setView(*s.view, true, now)
+	}
 	for _, candidate := range s.sources {
 		s.recordHistory(candidate, now.Boot)
-		s.recordRollback(candidate.update)
 		candidate.retained = cmp.Or(candidate.update, candidate.retained)
 	}
 	if candidate := s.chooseSource(now.Boot); candidate != nil && candidate.update != s.adopted {
@@ -185,11 +191,12 @@ func (s *selector) allowsOtherCache(update *rtr.Update, now time.Duration) bool 
 	if !slices.Equal(update.DegradedASNs, s.view.DegradedASNs) {
 		return false
 	}
-	if update.HasRetiredKeys != s.adopted.HasRetiredKeys {
-		return update.HasRetiredKeys // The other cache does not read the ledger.
+	if update.HasRevocations != s.adopted.HasRevocations {
+		return update.HasRevocations // The other cache runs release 0.3.0.
 	}
-	return slices.Equal(update.Keys, s.adopted.Keys) && slices.Equal(update.RetiredKeys, s.view.RetiredKeys) &&
-		update.ROAs.Equal(s.view.ROAs)
+	// The records apply whichever cache is selected, so a cache that has one earlier does not differ.
+	return slices.Equal(rtr.RemoveRevokedKeys(update.Keys, s.records.all), rtr.RemoveRevokedKeys(s.adopted.Keys, s.records.all)) &&
+		slices.Equal(update.RetiredKeys, s.adopted.RetiredKeys) && update.ROAs.Equal(s.view.ROAs)
 }
 
 // allowsStandard reports whether a standard candidate may be used. A standard cache is assumed to
@@ -224,7 +231,7 @@ func (s *selector) adoptSource(candidate *source, now Instant) {
 	update := candidate.update
 	previous := s.view
 	next := View{Position: update.Attestation.Position, Attested: update.Extended, ReadAt: update.ReadAt, sourceAddress: candidate.address,
-		Keys: s.removeRevokedKeys(candidate), RetiredKeys: update.RetiredKeys, ROAs: update.ROAs, DegradedASNs: update.DegradedASNs}
+		Keys: s.removeWithdrawnKeys(candidate), ROAs: update.ROAs, DegradedASNs: update.DegradedASNs}
 	if !next.Attested {
 		next.ExpiresAt = update.ReadAt + update.ExpireInterval
 	}
@@ -245,21 +252,26 @@ func (s *selector) adoptSource(candidate *source, now Instant) {
 	}
 }
 
-// setView removes expired keys from next and installs it, unless it equals the current view.
+// setView removes expired and revoked keys from next and installs it, unless it equals the current view.
 func (s *selector) setView(next View, isSameSource bool, now Instant) {
 	previous := cmp.Or(s.view, &View{})
+	hasSameRecords := sortedset.IsSame(s.records.all, previous.records)
+	if next.records = s.records.all; !hasSameRecords || !sortedset.IsSame(next.Keys, previous.Keys) {
+		next.Keys = rtr.RemoveRevokedKeys(next.Keys, next.records)
+	}
+	next.RetiredKeys = s.listRetiredKeys(hasSameRecords)
 	if !sortedset.IsSame(next.Keys, previous.Keys) || !s.nextKeyExpiry.IsZero() && !now.Wall.Before(s.nextKeyExpiry) {
 		next.Keys, s.nextKeyExpiry = removeExpiredKeys(next.Keys, now.Wall)
 	}
 	next.KeysVersion = previous.KeysVersion + 1
 	if s.view != nil && (sortedset.IsSame(next.Keys, previous.Keys) || slices.Equal(next.Keys, previous.Keys)) {
 		next.Keys = previous.Keys
-		if slices.Equal(next.RetiredKeys, previous.RetiredKeys) {
+		if hasSameRecords && (sortedset.IsSame(next.RetiredKeys, previous.RetiredKeys) || slices.Equal(next.RetiredKeys, previous.RetiredKeys)) {
 			next.KeysVersion = previous.KeysVersion
 		}
 	}
 	if next.KeysVersion != previous.KeysVersion || !isSameSource {
-		if derived := s.deriveWithdrawals(&next, isSameSource, now); !maps.Equal(derived, s.withdrawals) {
+		if derived := s.deriveWithdrawals(&next, now); !maps.Equal(derived, s.withdrawals) {
 			s.withdrawals, next.KeysVersion = derived, previous.KeysVersion+1
 		}
 	}

@@ -29,11 +29,14 @@ type selectorFixture struct {
 	selector
 	t   *testing.T
 	now Instant
+	// frames is the state file, and saved what it gives.
+	frames [][]byte
+	saved  savedState
 }
 
 func newSelectorFixture(t *testing.T) *selectorFixture {
-	return &selectorFixture{selector{cycle: model.Cycle(testCycle), startedAt: -time.Hour, sources: []*source{{}, {}, {}}}, t,
-		Instant{time.Minute, time.Unix(1e9, 0)}}
+	return &selectorFixture{selector: selector{cycle: model.Cycle(testCycle), startedAt: -time.Hour,
+		sources: []*source{{address: "0"}, {address: "1"}, {address: "2"}}}, t: t, now: Instant{time.Minute, time.Unix(1e9, 0)}}
 }
 
 func (f *selectorFixture) advanceTime(duration time.Duration) {
@@ -47,7 +50,7 @@ func (f *selectorFixture) setUpdate(index int, update *rtr.Update) {
 }
 
 func (f *selectorFixture) deliverAttested(index int, serial uint64, age time.Duration, keys []Key) {
-	f.setUpdate(index, &rtr.Update{Extended: true, Version: 1, Data: rtr.Data{Keys: keys, ROAs: &roa.Table{},
+	f.setUpdate(index, &rtr.Update{Extended: true, HasRevocations: true, Version: 1, Data: rtr.Data{Keys: keys, ROAs: &roa.Table{},
 		ReadAt: f.now.Boot - age, Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: serial}}}})
 }
 

@@ -9,6 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
@@ -22,8 +23,10 @@ type cacheSession struct {
 	connected bool
 	lastError string
 	probes    []api.Probe
-	// appliedTrustUpdate belongs to the goroutine of rtrClient.
+	// The remaining fields belong to the goroutine of rtrClient.
 	appliedTrustUpdate []byte
+	receivedRecords    []*revocation.Record
+	receivedCursor     *revocation.Cursor
 }
 
 // sessionConfig identifies a session across reloads.
@@ -38,7 +41,7 @@ func newCacheSession(owner *Client, config sessionConfig) *cacheSession {
 	session.isROASource = config.isROASource
 	session.isPlainTCP = config.Transport == TransportTCP
 	session.rtrClient = rtr.NewClient(rtr.ClientOptions{Address: config.Address, PlainTCP: session.isPlainTCP, ROAOnly: config.isROASource,
-		Credentials: owner.options.Credentials, Cycle: owner.options.Cycle, Handler: session})
+		Credentials: owner.options.Credentials, Cycle: owner.options.Cycle, Handler: session, Revocations: session})
 	session.rtrClient.SetReport(owner.report)
 	return session
 }
@@ -68,6 +71,7 @@ func (s *cacheSession) storeUpdate(update *rtr.Update) {
 	if s.update == nil {
 		s.owner.options.Logger.Info("cache synchronized", "cache", s.config.Address, "attested", update.Extended)
 	}
+	s.storeRecords()
 	s.update = update
 	s.connected = true
 	s.lastError = ""
@@ -93,6 +97,7 @@ func (s *cacheSession) HandleError(err error, connected bool) {
 	if s.lastError == "" {
 		s.owner.options.Logger.Warn("cache unavailable", "cache", s.config.Address, "error", err)
 	}
+	s.storeRecords()
 	s.update = nil
 	s.connected = connected
 	s.lastError = err.Error()

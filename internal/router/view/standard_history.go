@@ -100,5 +100,7 @@ func (s *selector) isBehindView(candidate *source) bool {
 }
 
 func (s *selector) listsRevokedKey(update *rtr.Update) bool {
-	return slices.ContainsFunc(update.Keys, func(key Key) bool { return s.withdrawals[key.KeyID].Cause == Revoked })
+	return slices.ContainsFunc(update.Keys, func(key Key) bool {
+		return s.withdrawals[key.KeyID].Cause == Revoked || s.records.all.FindRecord(key.KeyID) != nil
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -55,15 +56,16 @@ type View struct {
 	Expired bool
 	// Keys is sorted by ASN and SKI and holds no expired key.
 	Keys []Key
-	// RetiredKeys lists, sorted, the keys whose revocation was scheduled. It is empty behind a cache that cannot tell.
+	// RetiredKeys lists, sorted, the keys whose revocation was scheduled.
 	RetiredKeys []rtr.RetiredKey
-	// KeysVersion changes when Keys, RetiredKeys or a withdrawal does.
+	// KeysVersion changes when Keys, RetiredKeys, a revocation record or a withdrawal does.
 	KeysVersion uint64
 	// ROAs is never nil, and is the same pointer while its content is unchanged.
 	ROAs *roa.Table
 	// DegradedASNs lists networks whose keys are older than Position.
 	DegradedASNs []uint32
 
+	records       revocation.Set
 	withdrawals   withdrawalSet
 	sourceAddress string
 	// isOrphaned means that ExpiresAt reflects the removal of the view's cache.

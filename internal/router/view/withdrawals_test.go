@@ -7,17 +7,18 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestWithdrawalIsRememberedUntilTheKeyReturnsOrItsCertificateExpires(t *testing.T) {
+func TestKeyWithoutARecordReturnsAndARecordLastsUntilItsCertificateExpires(t *testing.T) {
 	f := newSelectorFixture(t)
 	keys := createKeys(1, 2)
 	f.deliverAttested(0, 1, 0, createKeys(1, 2, 3))
-	f.deliverAttested(0, 2, 0, createKeys(3))
+	f.deliverRevoked(0, 2, createKeys(3), 1)
+	assert.Equal(t, Unavailable, f.view.GetWithdrawalCause(keys[1].KeyID))
 	f.advanceTime(withdrawalLifetime)
-	f.deliverAttested(0, 3, 0, createKeys(2, 3))
+	f.deliverAttested(0, 3, 0, createKeys(1, 2, 3))
+	f.expectView(0, 2, 3)
 	assert.Equal(t, Revoked, f.view.GetWithdrawalCause(keys[0].KeyID))
 	assert.Equal(t, NotWithdrawn, f.view.GetWithdrawalCause(keys[1].KeyID))
 	f.advanceTime(time.Second)
-	f.deliverAttested(0, 4, 0, createKeys(2, 3, 4))
 	assert.Equal(t, NotWithdrawn, f.view.GetWithdrawalCause(keys[0].KeyID))
 }
 

@@ -17,13 +17,13 @@ import (
 	"pathseal.example/pathseal/internal/node/failover"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // maxTrailerBytes limits what the client reads of an error response or after a document.
 const maxTrailerBytes = 512
 
-// maxNoticesBytes leaves space for 30,000 revocations by the federation.
 const maxNoticesBytes = 16 << 20
 
 var errDeltaMismatch = errors.New("delta does not apply to the mirror")
@@ -57,6 +57,10 @@ type Update struct {
 // Sync, RequestSnapshot and GetObjects belong to one goroutine; the other methods are safe
 // for concurrent use.
 type Client struct {
+	// ReadRevocations, if set, must bring the caller's records up to end, a cursor of the replica at baseURL.
+	// A read succeeds only if it does.
+	ReadRevocations func(ctx context.Context, baseURL string, end revocation.Cursor) error
+
 	credentials *identity.Credentials
 	http        *httpapi.Client
 	replicas    *failover.Group
@@ -173,7 +177,7 @@ func (c *Client) fetchUpdate(ctx context.Context, attempt failover.Attempt, curs
 
 func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cursor Cursor) (*Update, error) {
 	update := &Update{ReadAt: clock.Now()}
-	url := fmt.Sprintf("%s%s?%s&%s=%d", attempt.BaseURL, PathUpdate, cursor.EncodeQuery(), ParameterNotices, c.notices.Version)
+	url := fmt.Sprintf("%s%s?%s&%s=%d", attempt.BaseURL, PathUpdate, cursor.EncodeQuery(), ParameterEndedOrigins, c.notices.Version)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
@@ -211,6 +215,9 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 	if err != nil {
 		return nil, err
 	}
+	if err := c.readRevocations(ctx, attempt, response.Header.Get(HeaderRevocationCursor)); err != nil {
+		return nil, err
+	}
 	update.ReplicaCount, _ = strconv.Atoi(response.Header.Get(HeaderReplicaCount))
 	update.SessionID, update.FromSnapshot = document.SessionID, document.IsSnapshot
 	update.historyHash = response.Header.Get(HeaderHistoryHash)
@@ -222,6 +229,20 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 	publication.ApplyChanges(objects, document.Changes)
 	update.Changes = publication.DiffObjects(c.objects, objects)
 	return update, nil
+}
+
+func (c *Client) readRevocations(ctx context.Context, attempt failover.Attempt, header string) error {
+	if c.ReadRevocations == nil {
+		return nil
+	}
+	if header == "" {
+		return errors.New("the replica serves no revocation records; upgrade the replicas before the caches")
+	}
+	var end revocation.Cursor
+	if err := end.UnmarshalText([]byte(header)); err != nil {
+		return err
+	}
+	return c.ReadRevocations(ctx, attempt.BaseURL, end)
 }
 
 // readNotices returns the notices at the start of the response's body, or the client's if it has none.

@@ -26,12 +26,17 @@ const (
 	HeaderHistoryHash = "Pathseal-History-Hash"
 	// HeaderReplicaCount holds the number of the repository's replicas.
 	HeaderReplicaCount = "Pathseal-Replica-Count"
+	// HeaderRevocationCursor holds the end of the replica's revocation log, which has every revocation of the attested position.
+	HeaderRevocationCursor = "Pathseal-Revocation-Cursor"
 	// HeaderNoticesLength, if present, is the length of the ledger.Notices in JSON that precede the document.
 	HeaderNoticesLength = "Pathseal-Notices-Length"
 )
 
-// ParameterNotices, in a query of PathUpdate, is the Version of the client's ledger.Notices. The response
-// has the notices if theirs is another, or if it is a snapshot. Without the parameter it never has them.
+// ParameterEndedOrigins, in a query of PathUpdate, is the Version of the client's ledger.Notices. The response has the
+// notices, with only EndedManifests, if theirs is another, or if it is a snapshot. Without the parameter it never has them.
+const ParameterEndedOrigins = "ended_origins"
+
+// ParameterNotices is the same for a cache of release 0.3.0, which gets every list.
 const ParameterNotices = "notices"
 
 // MaxWait is the longest duration of a long-poll.

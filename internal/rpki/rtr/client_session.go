@@ -73,7 +73,7 @@ func (s *clientSession) waitForNextQuery(deadline time.Time, checkInterval time.
 }
 
 func (s *clientSession) queryCache() (*Update, error) {
-	result := Update{Data: Data{ROAs: &roa.Table{}}, Extended: s.extended, HasRetiredKeys: s.extended, HasRevocations: s.isSubscribed}
+	result := Update{Data: Data{ROAs: &roa.Table{}}, Extended: s.extended, HasRevocations: s.isSubscribed}
 	output := encoder{version: s.version}
 	base := s.client.base
 	isIncremental := base != nil && base.Version == s.version && base.Extended == s.extended && base.HasRevocations == s.isSubscribed

@@ -9,6 +9,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -40,6 +41,8 @@ type Data struct {
 	ReadAt time.Duration
 	// DegradedASNs lists networks whose keys are older than the attested position.
 	DegradedASNs []uint32
+	// Revocations, which may be nil, is sent to the routers that subscribe. An Update does not have it.
+	Revocations *revocation.Log
 	// RetiredKeys stands in for the revocation records on a session with release 0.3.0.
 	RetiredKeys []RetiredKey
 	// TrustUpdate is the federation's signed TLS roots and revocations, for Credentials.ApplyTrustUpdate.

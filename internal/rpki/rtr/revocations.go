@@ -14,11 +14,11 @@ const cursorLength = 16
 type RevocationReceiver interface {
 	// GetRevocationCursor returns the last argument of AddRevocations, also one of an earlier process.
 	GetRevocationCursor() revocation.Cursor
-	// AddRevocations is called at any time, also for a cache without data, and before any Update that lacks the keys of records.
+	// AddRevocations is called for a part of the answer to a query. HandleUpdate or HandleError follows, also for a cache without data.
 	AddRevocations(records []*revocation.Record, next revocation.Cursor)
 }
 
-// SetRevocations replaces the log whose changes the subscribed routers receive. It must precede the Publish that removes their keys.
+// SetRevocations replaces the log that stands in for Data.Revocations before the first Publish.
 func (s *Server) SetRevocations(log *revocation.Log) {
 	s.revocations.Store(log)
 	s.mutex.Lock()
@@ -55,10 +55,22 @@ func (s *serverSession) handleSubscription(message pdu) {
 	s.sentRevocations = new(readCursor(message))
 }
 
-// sendRevocations requires s.mutex.
-func (s *serverSession) sendRevocations() error {
+// findUnsentRevocations returns the log of current, which may be nil, if the router has subscribed and lacks its end. It requires s.mutex.
+func (s *serverSession) findUnsentRevocations(current *snapshot) *revocation.Log {
 	log := s.server.revocations.Load()
-	for output := (encoder{version: s.version}); s.sentRevocations != nil && log != nil && *s.sentRevocations != log.GetEnd(); {
+	if current != nil {
+		log = current.Revocations
+	}
+	if s.sentRevocations == nil || log == nil || *s.sentRevocations == log.GetEnd() {
+		return nil
+	}
+	return log
+}
+
+// sendRevocations precedes the rest of an answer, so that a router applies the records together with the keys that replace theirs.
+func (s *serverSession) sendRevocations(current *snapshot) error {
+	log := s.findUnsentRevocations(current)
+	for output := (encoder{version: s.version}); log != nil && *s.sentRevocations != log.GetEnd(); {
 		var records []*revocation.Record
 		records, *s.sentRevocations = log.ListChanges(*s.sentRevocations, time.Now())
 		output.addRevocations(records, *s.sentRevocations)

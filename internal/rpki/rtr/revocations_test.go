@@ -50,8 +50,8 @@ func TestSubscriberReceivesOnlyTheRecordsAfterItsCursorEvenWithoutData(t *testin
 	require.Equal(t, createRecords(3), testutil.ReceiveValue(t, testTimeout, receiver.records))
 
 	log, _ = log.AppendRecords(createRecords(4))
-	server.SetRevocations(log)
 	data := createData(5)
+	data.Revocations = log
 	data.RetiredKeys = []RetiredKey{createRetiredKey(4)}
 	server.Publish(data)
 	update := testutil.ReceiveValue(t, testTimeout, handler.updates)
@@ -64,8 +64,8 @@ func TestPreviousReleaseReceivesRetiredKeysInsteadOfRecords(t *testing.T) {
 	federation := identitytest.NewFederation(t)
 	server, address := startServer(t, ServerOptions{Credentials: federation.IssueCredentials(1, identity.RoleCache, "cache")})
 	log, _ := new(revocation.Log).AppendRecords(createRecords(1))
-	server.SetRevocations(log)
 	data := createData()
+	data.Revocations = log
 	data.RetiredKeys = []RetiredKey{createRetiredKey(1)}
 	server.Publish(data)
 	tlsConfig := federation.IssueCredentials(1, identity.RoleRouter, "r1").NewClientConfig(identity.AcceptAny)

@@ -98,7 +98,7 @@ func (s *Server) Publish(data Data) {
 func (s *Server) isEquivalent(known, current *snapshot, extended bool) bool {
 	return known.serial == current.serial && (!extended || current.ReadAt-known.ReadAt < s.options.Cycle &&
 		known.Attestation.Position == current.Attestation.Position && slices.Equal(known.DegradedASNs, current.DegradedASNs) &&
-		bytes.Equal(known.TrustUpdate, current.TrustUpdate))
+		bytes.Equal(known.TrustUpdate, current.TrustUpdate) && known.Revocations == current.Revocations)
 }
 
 // SetProbes replaces the probes that extended sessions receive. It keeps at most MaxListLength.

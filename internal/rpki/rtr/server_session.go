@@ -141,7 +141,7 @@ func (s *serverSession) answerQuery(query pdu) error {
 	s.notified = false
 	s.notifiedAt.Store(0)
 	current := s.getSnapshot()
-	if err := s.sendRevocations(); err != nil {
+	if err := s.sendRevocations(current); err != nil {
 		return err
 	}
 	if current == nil {
@@ -272,9 +272,6 @@ func (s *serverSession) sendNotifications() error {
 	if !s.negotiated {
 		return nil
 	}
-	if err := s.sendRevocations(); err != nil {
-		return err
-	}
 	output := encoder{version: s.version}
 	if current := s.getSnapshot(); current != nil {
 		requestedAt := s.refreshRequestedAt.Load()
@@ -284,6 +281,9 @@ func (s *serverSession) sendNotifications() error {
 			s.notifiedAt.Store(int64(clock.Now()))
 			output.addPDU(typeSerialNotify, s.getSessionID(), current.serial)
 		}
+	} else if !s.notified && s.findUnsentRevocations(nil) != nil {
+		s.notified = true
+		output.addPDU(typeSerialNotify, s.getSessionID(), s.server.options.FirstSerial)
 	}
 	if probes := *s.server.probes.Load(); s.extended && !slices.Equal(probes, s.sentProbes) {
 		output.addProbes(s.sentProbes, probes)

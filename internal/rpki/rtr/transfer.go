@@ -14,8 +14,6 @@ type Update struct {
 	Data
 	// Extended means that the attestation is verified and that the age and the key expiries are known.
 	Extended bool
-	// HasRetiredKeys means that the cache can state RetiredKeys. Otherwise the list is empty for lack of data.
-	HasRetiredKeys bool
 	// HasRevocations means that ClientOptions.Revocations has every record of the read. RetiredKeys is then empty.
 	HasRevocations bool
 	// Version is the protocol version. Version 0 carries no keys.

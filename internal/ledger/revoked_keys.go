@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+)
+
+// RevokedKey is what views must know about a revoked key.
+type RevokedKey struct {
+	Key
+	// ViewCause is Cause, unless that is CauseScheduled and the key may have been stolen since.
+	ViewCause Cause
+	// RevokedAt is when the certificate left the repository or, while it has not, the repository's time of the revocation.
+	RevokedAt time.Time
+}
+
+// exposure holds the positions of a member's last entries which say that some router's keys, and that any router's, may be stolen.
+type exposure struct{ someRouter, anyRouter uint64 }
+
+// ListRevokedKeys returns the revoked keys whose description the entries after position may have changed.
+// A key is omitted while another member has an unrevoked certificate for it under the same ASN.
+func (s *State) ListRevokedKeys(position uint64) (revoked []RevokedKey) {
+	changedSKIs, exposures := s.listKeyChanges(position)
+	addHolders := func(holders []Key) {
+		for index := range holders {
+			key := &holders[index]
+			if exposed, isExposed := exposures[key.Member]; (isExposed || changedSKIs[key.SKI]) && key.IsRevoked() && s.MayRevokeInViews(key) {
+				revoked = append(revoked, s.describeRevokedKey(key, exposed))
+			}
+		}
+	}
+	if len(exposures) > 0 {
+		for holders := range s.keys.iterateValues() {
+			addHolders(holders)
+		}
+		return revoked
+	}
+	for ski := range changedSKIs {
+		addHolders(s.keys.getValue(ski))
+	}
+	return revoked
+}
+
+func (s *State) listKeyChanges(position uint64) (changedSKIs map[model.SKI]bool, exposures map[uint32]exposure) {
+	changedSKIs, exposures = map[model.SKI]bool{}, map[uint32]exposure{}
+	addExposure := func(entry *Entry, member uint32, router string) {
+		exposed := exposures[member]
+		exposed.someRouter = entry.Position
+		if router == "" {
+			exposed.anyRouter = entry.Position
+		}
+		exposures[member] = exposed
+	}
+	for index := s.log.findIndexAfter(position); index < s.log.countEntries(); index++ {
+		switch entry := s.log.getEntry(index); entry.Kind {
+		case KindKeyPublished, KindKeyWithdrawn, KindKeyCertified:
+			changedSKIs[entry.SKI] = true
+		case KindKeyRevoked, KindKeyRevokedByFederation:
+			changedSKIs[entry.SKI] = true
+			for _, key := range s.keys.getValue(entry.SKI) {
+				if entry.Kind == KindKeyRevokedByFederation || entry.Cause == CauseEmergency && key.Member == entry.Member {
+					addExposure(entry, key.Member, key.Router)
+				}
+			}
+		case KindEmergencyRequested, KindQuarantined:
+			addExposure(entry, entry.Member, entry.Router)
+		case KindMemberRevoked, KindMemberCertified:
+			exposures[entry.Member] = exposures[entry.Member] // The entry may have ended an enrolment.
+		}
+	}
+	return changedSKIs, exposures
+}
+
+// MayRevokeInViews reports whether key has an ASN, and no other member has published an unrevoked certificate for it under that ASN.
+// Anyone can certify a public key, and a former holder of an ASN must not revoke the current holder's.
+func (s *State) MayRevokeInViews(key *Key) bool {
+	return key.ASN != 0 && !slices.ContainsFunc(s.keys.getValue(key.SKI), func(other Key) bool {
+		return other.Member != key.Member && other.KeyID == key.KeyID && !other.PublishedAt.IsZero() && !other.IsRevoked()
+	})
+}
+
+func (s *State) describeRevokedKey(key *Key, exposed exposure) RevokedKey {
+	position := key.Revocation.Position
+	entry := s.log.getEntry(s.log.findIndexAfter(position - 1))
+	described := RevokedKey{*key, key.Cause, cmp.Or(key.GetEndOfValidity(), entry.Time)}
+	member := s.GetMember(key.Member)
+	switch {
+	case key.Cause != CauseScheduled:
+	case s.isRouterExposed(key), position < exposed.anyRouter, key.Router == "" && position < exposed.someRouter:
+		described.ViewCause = CauseEmergency
+	case s.isRetirementInvalid(key, &Entry{Member: key.Member}):
+		described.ViewCause = CauseEmergency
+	case member.IsRevoked(), position < member.Certification.Position, s.isEnrolmentEnded(entry):
+		described.ViewCause = CauseMember
+	}
+	return described
+}
+
+// isRouterExposed reports whether an emergency on the router of key has followed its revocation. The entry that says
+// that a revocation was scheduled can arrive after the revocation and after an emergency.
+func (s *State) isRouterExposed(key *Key) bool {
+	compromise := s.GetRouter(key.Member, key.Router).compromise
+	return compromise.Position > key.Revocation.Position || s.findStatedTime(compromise).After(s.findStatedTime(key.Revocation))
+}
+
+// ListHolders returns the key ski of each member that has named it.
+func (s *State) ListHolders(ski model.SKI) []Key { return s.keys.getValue(ski) }
+
+// AffectsKey reports whether e, a revocation of key, gives it a worse cause or an earlier suspicion.
+func (e *Entry) AffectsKey(key *Key) bool {
+	cause := e.Cause
+	if e.Kind == KindKeyRevokedByFederation {
+		cause = CauseFederation
+	}
+	return cause.canReplace(key.Cause) || e.HasEarlierSuspicion(key)
+}

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"math/big"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/model"
+)
+
+func TestRevokedKeysHaveTheCauseThatViewsNeed(t *testing.T) {
+	now := time.Now()
+	newEntry := func(kind Kind, cause Cause, member uint32, router string) Entry {
+		return Entry{Kind: kind, Cause: cause, Member: member, ASN: 1, Router: router, SKI: model.SKI{1}, Time: now, EnrolmentSKI: model.SKI{2}}
+	}
+	emergency, scheduled := newEntry(KindKeyRevoked, CauseEmergency, 1, "r1"), newEntry(KindKeyRevoked, CauseScheduled, 1, "r1")
+	otherKey := Entry{Kind: KindKeyRevoked, Cause: CauseEmergency, Member: 1, Router: "r1", SKI: model.SKI{3}, Time: now}
+	copied := newEntry(KindKeyPublished, "", 2, "r1")
+	for name, test := range map[string]struct {
+		entries  []Entry
+		expected Cause
+	}{
+		"unrevoked":                      {},
+		"withdrawn only":                 {entries: []Entry{newEntry(KindKeyWithdrawn, "", 1, "r1")}},
+		"emergency":                      {[]Entry{emergency}, CauseEmergency},
+		"unknown cause":                  {[]Entry{newEntry(KindKeyRevoked, CauseUnknown, 1, "r1")}, CauseUnknown},
+		"scheduled":                      {[]Entry{scheduled}, CauseScheduled},
+		"earlier quarantine":             {[]Entry{newEntry(KindQuarantined, "", 1, "r1"), scheduled}, CauseScheduled},
+		"later quarantine":               {[]Entry{scheduled, newEntry(KindQuarantined, "", 1, "r1")}, CauseEmergency},
+		"quarantine of another router":   {[]Entry{scheduled, newEntry(KindQuarantined, "", 1, "r2")}, CauseScheduled},
+		"emergency on another key":       {[]Entry{scheduled, otherKey}, CauseEmergency},
+		"emergency without a router":     {[]Entry{scheduled, newEntry(KindEmergencyRequested, "", 1, "")}, CauseEmergency},
+		"later revocation of the member": {[]Entry{scheduled, newEntry(KindMemberRevoked, "", 1, "")}, CauseMember},
+		"revocation of the member":       {[]Entry{newEntry(KindMemberRevoked, "", 1, "")}, CauseMember},
+		"federation":                     {[]Entry{newEntry(KindKeyRevokedByFederation, "", 1, "")}, CauseFederation},
+		"other member's copy":            {entries: []Entry{copied, newEntry(KindKeyRevoked, CauseEmergency, 2, "r1")}},
+	} {
+		state := new(State).ApplyEntries(newEntry(KindMemberCertified, "", 1, ""), newEntry(KindKeyPublished, "", 1, "r1"))
+		var latest Cause
+		for _, entry := range test.entries {
+			position := state.GetPosition()
+			state = state.ApplyEntries(entry)
+			for _, key := range state.ListRevokedKeys(position) {
+				latest = key.ViewCause
+			}
+		}
+		require.Equal(t, test.expected, latest, name)
+		whole := append(state.ListRevokedKeys(0), RevokedKey{})
+		require.Equal(t, test.expected, whole[0].ViewCause, "%s, from the first entry", name)
+	}
+}
+
+func TestEveryScheduledRevocationOfAMemberIsRetired(t *testing.T) {
+	state := new(State)
+	for index := range 2 * maxRetiredPerMember {
+		entry := Entry{Cause: CauseScheduled, Member: 1, ASN: 1, Router: "r1", SKI: model.SKI{1, byte(index >> 8), byte(index)}, Time: time.Now()}
+		for _, entry.Kind = range []Kind{KindKeyPublished, KindKeyRevoked, KindKeyWithdrawn} {
+			state = state.ApplyEntries(entry)
+		}
+	}
+	keys := state.ListRevokedKeys(0)
+	require.Len(t, keys, 2*maxRetiredPerMember)
+	for _, key := range keys {
+		require.Equal(t, CauseScheduled, key.ViewCause)
+	}
+}
+
+func TestLatestEndOfOriginsCounts(t *testing.T) {
+	// A returning replica restores an earlier end.
+	state := new(State).ApplyEntries(Entry{Kind: KindOriginsEnded, Member: 1, Subject: "7"},
+		Entry{Kind: KindOriginsEnded, Member: 1, Subject: "9"}, Entry{Kind: KindOriginsEnded, Member: 1, Subject: "8"})
+	require.Equal(t, map[uint32]*big.Int{1: big.NewInt(9)}, state.ListEndedManifests())
+	require.Zero(t, state.GetNoticesVersion(), "replicas of earlier releases do not advance the serial")
+}

@@ -1,0 +1,175 @@
+package revocations
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/revocation"
+	"pathseal.example/pathseal/internal/revocation/feed"
+)
+
+const (
+	// maxWait is the longest duration of a long-poll.
+	maxWait = 20 * time.Second
+	// anonymousRecordsPerSecond is shared by all clients without a certificate.
+	anonymousRecordsPerSecond = 1 << 16
+)
+
+// Peer is another replica.
+type Peer struct{ Name, Address string }
+
+// Options connects a Server to its replica.
+type Options struct {
+	Credentials *identity.Credentials
+	Client      *httpapi.Client
+	// Timeout limits the wait for a majority, and each request to a peer beyond its long-poll.
+	Timeout time.Duration
+	// ListPeers returns as many peers, in the same order, at each call.
+	ListPeers func() []Peer
+	// GetPosition returns zero while the replica has no leader.
+	GetPosition func() model.Position
+	GetTime     func() time.Time
+	// GetState returns the latest state that the replica's log gives, also before the replica has rejoined.
+	GetState func() *State
+	// GetRetiredNames lists the replicas that have been replaced.
+	GetRetiredNames func() []string
+	// ImportRecords has the leader append the ListMissingEntries of records.
+	ImportRecords func(ctx context.Context, records []*revocation.Record) error
+	// ReportWrite receives the result of each write to the file.
+	ReportWrite func(error)
+}
+
+// Server serves a Store.
+type Server struct {
+	*Store
+	options        Options
+	anonymousLimit *rate.Limiter
+
+	derivationMutex sync.Mutex
+	derived         *State
+}
+
+// NewServer returns the server of store.
+func NewServer(store *Store, options Options) *Server {
+	return &Server{Store: store, options: options, anonymousLimit: rate.NewLimiter(anonymousRecordsPerSecond, anonymousRecordsPerSecond)}
+}
+
+// RegisterRoutes adds the endpoints of package revocation to mux.
+func (s *Server) RegisterRoutes(mux *httpapi.Mux) {
+	holders := func(server, caller identity.Identity) bool {
+		return httpapi.AllowAnyNetwork(identity.RoleCache)(server, caller) || isReplica(caller)
+	}
+	httpapi.HandleJSON(mux, "POST "+revocation.PathRequest, httpapi.AllowAnyNetwork(identity.RoleCA, identity.RoleOperator), s.revokeKey)
+	httpapi.HandleJSON(mux, "POST "+revocation.PathRecords, holders, s.storeBatch)
+	// A revoked member's cache is anonymous, and its routers must learn of the revocation.
+	httpapi.HandleQuery(mux, "GET "+revocation.PathRecords, httpapi.AllowPublic, s.readPage)
+}
+
+func isReplica(caller identity.Identity) bool {
+	return caller.Role == identity.RoleRepo && caller.IsFederation()
+}
+
+// DeriveRecords adds the records of current, a committed state, and returns a log that has them.
+func (s *Server) DeriveRecords(current *State) *revocation.Log {
+	s.derivationMutex.Lock()
+	defer s.derivationMutex.Unlock()
+	previous := s.derived
+	if previous == nil || previous.Epoch != current.Epoch || previous.Ledger.GetPosition() < current.Ledger.GetPosition() {
+		s.addRecords(deriveRecords(previous, current))
+		s.derived = current
+	}
+	return s.GetLog()
+}
+
+func (s *Server) revokeKey(request *http.Request, input revocation.Request) (revocation.Receipt, error) {
+	caller := httpapi.GetCaller(request)
+	key, records, err := admitRequest(s.options.GetState(), s.GetLog(), caller, input, s.options.GetTime())
+	if err != nil {
+		return revocation.Receipt{}, err
+	}
+	s.addRecords(records)
+	if err := s.replicateRecords(request.Context(), records); err != nil {
+		return revocation.Receipt{}, err
+	}
+	record := s.GetLog().FindRecord(key.KeyID)
+	receipt := revocation.Receipt{KeyID: key.KeyID, Member: key.Member, Router: key.Router, RevokedAt: record.RevokedAt,
+		ExpiresAt: record.ExpiresAt}
+	// A CA commits its own entry, so an import would only add a second one to the log.
+	if caller.Role == identity.RoleOperator && s.options.GetPosition() != (model.Position{}) {
+		receipt.IsInLedger = s.options.ImportRecords(request.Context(), []*revocation.Record{record}) == nil
+	}
+	return receipt, nil
+}
+
+// storeBatch answers with the replica's name once the records are on its disk.
+func (s *Server) storeBatch(request *http.Request, batch revocation.Batch) (string, error) {
+	records, signerName, err := feed.VerifyBatch(s.options.Credentials, batch)
+	if err != nil {
+		return "", httpapi.Errorf(http.StatusBadRequest, "%w", err)
+	}
+	if slices.Contains(s.options.GetRetiredNames(), signerName) {
+		return "", httpapi.Errorf(http.StatusBadRequest, "replica %s, which has signed the records, has been replaced", signerName)
+	}
+	s.addRecords(records)
+	ctx, cancel := context.WithTimeout(request.Context(), s.options.Timeout)
+	defer cancel()
+	return s.options.Credentials.Identity().Name, s.file.WaitUntilSaved(ctx)
+}
+
+func (s *Server) readPage(request *http.Request) (page revocation.Page, err error) {
+	query := request.URL.Query()
+	cursors := make([]revocation.Cursor, len(query[revocation.ParameterCursor]))
+	for index, text := range query[revocation.ParameterCursor] {
+		if err := cursors[index].UnmarshalText([]byte(text)); err != nil {
+			return page, httpapi.Errorf(http.StatusBadRequest, "%w", err)
+		}
+	}
+	wait, _ := time.ParseDuration(query.Get(revocation.ParameterWait))
+	log := s.waitForUrgentRecord(request.Context(), cursors, min(wait, maxWait))
+	page.Replica, page.Position, page.Start = s.options.Credentials.Identity().Name, s.options.GetPosition(), log.SelectCursor(cursors...)
+	encodeRecords, now := revocation.AppendRecords, s.options.GetTime()
+	if isReplica(httpapi.GetCaller(request)) {
+		encodeRecords, now = revocation.AppendReplicaRecords, time.Time{}
+	}
+	var records []*revocation.Record
+	records, page.Next = log.ListChanges(page.Start, now)
+	if httpapi.GetCaller(request).Role == "" {
+		if err := s.anonymousLimit.WaitN(request.Context(), len(records)); err != nil {
+			return page, httpapi.Errorf(http.StatusTooManyRequests, "%w", err)
+		}
+	}
+	page.HasMore = page.Next != log.GetEnd()
+	page.Batch, err = feed.SignBatch(s.options.Credentials, encodeRecords(nil, records))
+	return page, err
+}
+
+// waitForUrgentRecord returns the log once it has a record after cursors that is not scheduled, or after wait. Scheduled ones
+// accompany the read of their publication, which a cache paces. It does not wait if no cursor is of the log, as after a rollback.
+func (s *Server) waitForUrgentRecord(ctx context.Context, cursors []revocation.Cursor, wait time.Duration) *revocation.Log {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	log, changed := s.watchLog()
+	cursor := log.SelectCursor(cursors...)
+	for slices.Contains(cursors, cursor) && ctx.Err() == nil {
+		var records []*revocation.Record
+		records, cursor = log.ListChanges(cursor, time.Time{})
+		if cursor != log.GetEnd() || slices.ContainsFunc(records, func(record *revocation.Record) bool { return !record.IsRetired() }) {
+			break
+		}
+		cursors = []revocation.Cursor{cursor}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+		log, changed = s.watchLog()
+	}
+	return log
+}

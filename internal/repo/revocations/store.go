@@ -1,0 +1,80 @@
+// Package revocations owns a replica's revocation records: their file, their derivation from the ledger, their admission,
+// and their exchange with caches and the other replicas. None of it needs a leader.
+package revocations
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+
+	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/revocation"
+)
+
+const (
+	fileName = "revocations.log"
+	// Each frame of the file is one result of revocation.AppendReplicaRecords.
+	fileFormat = "pathseal replica revocations 1"
+)
+
+// Store is the union of every record that the replica has seen. It removes none. It is safe for concurrent use.
+type Store struct {
+	file *durable.AppendFile
+
+	mutex sync.Mutex
+	log   *revocation.Log
+	// changed is closed and replaced when log changes.
+	changed chan struct{}
+}
+
+// OpenStore reads the records in directory. The ledger and the other replicas supply those of a damaged end of the file again.
+func OpenStore(directory string, logger *slog.Logger) (*Store, error) {
+	path := filepath.Join(directory, fileName)
+	file, frames, err := durable.OpenAppendFile(path, fileFormat)
+	if errors.Is(err, durable.ErrDamaged) {
+		logger.Warn("discarding the end of the revocation records", "error", err)
+	} else if err != nil {
+		return nil, err
+	}
+	groups := make([][]*revocation.Record, len(frames))
+	for index, frame := range frames {
+		if groups[index], err = revocation.ParseRecords(frame); err != nil {
+			return nil, fmt.Errorf("read %s: %w", path, err)
+		}
+	}
+	return &Store{file: file, log: revocation.NewLog(groups...), changed: make(chan struct{})}, nil
+}
+
+// GetLog returns the current records.
+func (s *Store) GetLog() *revocation.Log {
+	log, _ := s.watchLog()
+	return log
+}
+
+func (s *Store) watchLog() (*revocation.Log, <-chan struct{}) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.log, s.changed
+}
+
+// addRecords passes records to the readers at once, and queues them for the disk.
+func (s *Store) addRecords(records []*revocation.Record) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	next, changed := s.log.AppendRecords(records)
+	if len(changed) == 0 {
+		return
+	}
+	s.file.AppendFrame(revocation.AppendReplicaRecords(nil, changed))
+	s.log = next
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// AddBatch implements feed.Holder.
+func (s *Store) AddBatch(_ revocation.Batch, records []*revocation.Record) { s.addRecords(records) }
+
+// ListBatches implements feed.Holder. It returns none, because every replica reads every other.
+func (s *Store) ListBatches(revocation.Set) ([]revocation.Batch, error) { return nil, nil }
