@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -39,4 +41,5 @@ func (h *harness) addRevocations(data *rtr.Data) {
 		addRecord(rtr.Key{KeyID: retired.KeyID}, revocation.CauseScheduled, retired.RevokedAt)
 	}
 	data.Revocations, _ = cmp.Or(previous.Revocations, &revocation.Log{}).AppendRecords(records)
+	require.Len(h.t, rtr.RemoveRevokedKeys(data.Keys, data.Revocations.Set), len(data.Keys), "a key that returns must be in h.lostKeys")
 }
