@@ -25,6 +25,7 @@ func TestRestartedRouterSendsWholeTableBeforeEndOfRIB(t *testing.T) {
 			}
 			h.startRouter()
 			if isViewBehind {
+				h.lostKeys = []*testKey{h.originKey}
 				h.publishKeys(h.upstreamKey, h.key)
 			} else {
 				h.publishKeys(h.originKey, h.upstreamKey, h.key)
