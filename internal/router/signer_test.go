@@ -17,6 +17,7 @@ func TestRouterSignsOnlyWithKeyInItsView(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, _ := h.startFabric()
 	newKey := newTestKey(t, routerASN)
+	h.lostKeys = []*testKey{newKey}
 	h.deliverKey(newKey)
 	upstream.announceRoutes(0, 10, h.upstreamKey)
 	signed.waitForRoutes(10, h.key)
