@@ -68,7 +68,8 @@ func (s *State) listKeyChanges(position uint64) (changedSKIs map[model.SKI]bool,
 		case KindEmergencyRequested, KindQuarantined:
 			addExposure(entry, entry.Member, entry.Router)
 		case KindMemberRevoked, KindMemberCertified:
-			exposures[entry.Member] = exposures[entry.Member] // The entry may have ended an enrolment.
+			exposed := exposures[entry.Member]
+			exposures[entry.Member] = exposed // The entry may have ended an enrolment, which selects all keys of the member.
 		}
 	}
 	return changedSKIs, exposures

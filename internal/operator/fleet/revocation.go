@@ -84,7 +84,9 @@ func (f *Fleet) RevokeKey(ctx context.Context, request api.KeyRevocation, isAsFe
 }
 
 // revokeAtCA sends the network of the key's CA to owners, or 0 if it finds none.
-func (f *Fleet) revokeAtCA(ctx context.Context, request api.KeyRevocation, isAsFederation bool, owners chan<- uint32) (key api.Key, err error) {
+func (f *Fleet) revokeAtCA(
+	ctx context.Context, request api.KeyRevocation, isAsFederation bool, owners chan<- uint32,
+) (key api.Key, err error) {
 	var authority *Endpoint
 	if isAsFederation {
 		authority, err = f.FindTrustAnchor(ctx)
