@@ -34,22 +34,29 @@ func EncodeBackup(settings *Config) ([]byte, error) {
 	}
 	content := backup{Version: backupVersion, Certificate: EncodePEM(PEMCertificate, issuer.Certificate.Raw), Members: map[string][]byte{}}
 	content.Key, err = encodeKeyPEM(issuer.Key)
-	readFile := func(path string) []byte {
-		data, readErr := config.ReadText(path, MaxPEMBytes)
-		err = errors.Join(err, readErr)
-		return data
-	}
 	if directory := settings.MembersDirectory.String(); directory != "" {
-		entries, listErr := os.ReadDir(directory)
-		for _, entry := range entries {
-			if isMemberFileName(entry.Name()) {
-				content.Members[entry.Name()] = readFile(filepath.Join(directory, entry.Name()))
-			}
-		}
-		err = errors.Join(err, listErr)
+		err = errors.Join(err, content.addMemberFiles(directory))
 	}
 	data, encodeErr := json.Marshal(content)
 	return data, errors.Join(err, encodeErr)
+}
+
+// addMemberFiles reads the requests before the copies of the log and the state, since they name every request that has been removed.
+func (b *backup) addMemberFiles(directory string) error {
+	entries, err := os.ReadDir(directory)
+	var names []string
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	for _, name := range append(names, LogCopyFileName, StateCopyFileName) {
+		if !isMemberFileName(name) {
+			continue
+		}
+		if content, readErr := os.ReadFile(filepath.Join(directory, name)); !errors.Is(readErr, fs.ErrNotExist) {
+			b.Members[name], err = content, errors.Join(err, readErr)
+		}
+	}
+	return err
 }
 
 // RestoreBackup creates the files of a backup that are missing at the paths that settings names.
@@ -122,8 +129,8 @@ func parseBackup(data []byte, asn uint32) (*backup, error) {
 	return &content, errors.Join(CheckCertifiedKey(certificate, key), checkCertificateOwner(certificate, asn))
 }
 
-// isMemberFileName reports whether a backup holds the file. A restored revocationRequest could revoke a later enrolment.
+// isMemberFileName reports whether a backup holds the file.
 func isMemberFileName(name string) bool {
-	return name == SuccessionsFileName ||
-		name == filepath.Base(name) && slices.Contains([]string{MemberExtension, RevokedExtension}, filepath.Ext(name))
+	return slices.Contains([]string{SuccessionsFileName, LogCopyFileName, StateCopyFileName}, name) ||
+		name == filepath.Base(name) && slices.Contains([]string{RequestExtension, MemberExtension, RevokedExtension}, filepath.Ext(name))
 }

@@ -44,7 +44,7 @@ type fixture struct {
 	federation     *identitytest.Federation
 	host           string
 	lastPort       int
-	anchor         *anchor.TrustAnchor
+	anchor         anchorCommands
 	anchorSettings ca.Config
 	memberSettings ca.Config
 	replica        *testProcess
@@ -74,7 +74,7 @@ func startFixture(t *testing.T, routerCount int, configure func(*ca.Config)) *fi
 	replicaSettings := &repo.Config{Common: f.createCommon(0, identity.RoleRepo)}
 	replicaSettings.Replicas = []repo.ReplicaConfig{{Name: "repo", Address: replicaSettings.APIListen}}
 	anchorDirectory := t.TempDir()
-	f.anchor = testutil.Must(anchor.CreateTrustAnchor(anchorDirectory, []string{"https://" + replicaSettings.APIListen}))
+	f.anchor.TrustAnchor = testutil.Must(anchor.CreateTrustAnchor(anchorDirectory, []string{"https://" + replicaSettings.APIListen}))
 	f.replica = f.createProcess(repo.Run, replicaSettings, &replicaSettings.Common)
 	f.startEpoch(1)
 

@@ -28,8 +28,11 @@ const (
 	TALFileName          = "pathseal.tal"
 	MembersDirectoryName = "members"
 
-	MemberExtension     = ".pem"     // asN.pem: a member's certificate
-	RevokedExtension    = ".revoked" // SKI.revoked: the certificate of a revoked key
+	RequestExtension    = ".request" // asN-ID.request: a command that the federation's log does not have yet
+	LogCopyFileName     = "federation.log"
+	StateCopyFileName   = "federation-state.json.gz"
+	MemberExtension     = ".pem"     // asN.pem: a member's certificate, until release 0.3.0
+	RevokedExtension    = ".revoked" // SKI.revoked: the certificate of a revoked key, until release 0.3.0
 	SuccessionsFileName = "anchor-successions.json"
 )
 

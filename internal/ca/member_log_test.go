@@ -13,7 +13,6 @@ import (
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ca"
-	"pathseal.example/pathseal/internal/ca/anchor"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -238,7 +237,7 @@ func TestNewEnrolmentInheritsNoRouterROAOrFreeze(t *testing.T) {
 	require.NoError(t, os.Remove(f.memberSettings.KeyFile.String()))
 	require.NoError(t, os.Remove(f.memberSettings.CertificateFile.String()))
 	request := testutil.Must(ca.CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
-	f.installCertificate(testutil.Must(f.anchor.ReplaceMember(request, testASN, []netip.Prefix{testPrefix}, nil, anchor.KeptLists{})))
+	f.installCertificate(testutil.Must(f.anchor.CertifyMember(request, testASN, []netip.Prefix{testPrefix})))
 	f.memberSettings.Routers, f.memberSettings.Freeze = routers[:1], false
 	f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}}
 	f.restartMember(false)

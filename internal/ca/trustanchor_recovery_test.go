@@ -1,6 +1,7 @@
 package ca_test
 
 import (
+	"context"
 	"encoding/json"
 	"net/netip"
 	"os"
@@ -67,7 +68,7 @@ func (f *fixture) createMemberRequest() []byte {
 func TestRestartedAnchorRepublishesRetainedOriginsInNewEpoch(t *testing.T) {
 	f := startFixture(t, 1, func(settings *ca.Config) { settings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}} })
 	f.waitForROACount(1)
-	require.NoError(t, f.anchor.RevokeMember(testASN, time.Time{}))
+	require.NoError(t, f.anchor.RevokeMember(testASN))
 	client := f.newClient(0, identity.RoleOperator)
 	hasRetainedOrigins := func() bool {
 		var origins []api.RetainedOrigins
@@ -126,63 +127,103 @@ func TestAnchorWithOutdatedDirectoryContinuesPrefixRemoval(t *testing.T) {
 	f.waitForROACount(payloadCount - 1)
 }
 
+// openFederation returns the commands of directory, which reach the repository.
+func (f *fixture) openFederation(directory string) *enrolment.Federation {
+	var federation *enrolment.Federation
+	f.waitUntil("the commands reach the log", func() bool {
+		federation = testutil.Must(enrolment.OpenFederation(f.t.Context(), directory))
+		f.t.Cleanup(federation.Close)
+		return federation.GetConnectError() == nil
+	})
+	return federation
+}
+
+// admitMember runs `federation certify` for a new authority directory of asn.
+func (f *fixture) admitMember(federation *enrolment.Federation, asn uint32) enrolment.Exchange {
+	directory := f.t.TempDir()
+	exchange := enrolment.Exchange{ASN: asn, RequestPath: directory + "/request", ResponsePath: directory + "/response"}
+	require.NoError(f.t, enrolment.WriteRequest(directory, exchange.RequestPath, asn))
+	require.NoError(f.t, federation.CertifyMember(f.t.Context(), exchange, enrolment.ResourceChange{MayReplace: true}))
+	return exchange
+}
+
+func (f *fixture) revokeMember(federation *enrolment.Federation, asn uint32, timeout time.Duration) (isConfirmed bool) {
+	require.NoError(f.t, federation.RevokeMember(f.t.Context(), asn))
+	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
+	defer cancel()
+	return federation.WaitForRevocation(ctx, asn)
+}
+
 func TestRestoredAnchorLearnsKeysOfLaterMember(t *testing.T) {
-	const asn = 64501
 	f := startFixture(t, 1, nil)
-	root := f.federation.GetAuthority(identity.FederationASN)
-	f.saveTLSRoot(root)
+	f.saveTLSRoot(f.federation.GetAuthority(identity.FederationASN))
 	restoreAnchor := f.backUpAnchor()
-	request := testutil.Must(ca.CreateMemberRequest(filepath.Join(t.TempDir(), ca.KeyFileName), asn))
-	f.waitForMemberCertificate(testutil.Must(f.anchor.CertifyMember(request, asn, nil)))
-	tlsRequest := testutil.Must(testutil.Must(identity.NewMember(asn)).CreateRequest())
-	require.NoError(t, root.RecordCertificate(testutil.Must(root.SignMember(tlsRequest, asn))))
-	f.saveTLSRoot(root)
-	require.NoError(t, f.anchor.RevokeMember(asn, time.Time{}))
-	f.waitUntil("the revocation is confirmed", func() bool { return !f.anchor.IsRevocationPending(asn) })
-	f.waitForAnchorRecord("tls_keys")
+	federation := f.openFederation(f.getAnchorDirectory())
+	revoked, current := f.admitMember(federation, 64501), f.admitMember(federation, 64502)
+	require.True(t, f.revokeMember(federation, 64501, time.Minute))
 
 	restoreAnchor()
-	f.anchorProcess.startDaemon()
-	f.waitUntil("the revoked member is listed", func() bool {
-		members, _ := f.anchor.ListMembers()
-		return len(members) == 2 && members[1].Revoked
-	})
-	_, err := f.anchor.CertifyMember(request, asn, nil)
-	require.ErrorContains(t, err, "has been revoked")
-	require.Equal(t, root.ListMemberKeys(), testutil.Must(f.anchor.ListMemberTLSKeys()))
+	federation = f.openFederation(f.getAnchorDirectory()) // No daemon has run on the restored directory.
+	require.True(t, testutil.Must(federation.ListMembers(t.Context()))[1].Revoked)
+	require.ErrorContains(t, federation.CertifyMember(t.Context(), revoked, enrolment.ResourceChange{MayReplace: true}), "revoked keys")
+	require.NoError(t, federation.RenewMember(t.Context(), current))
 }
 
 func TestRevocationWithReplacedTLSRootStaysPending(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	root := f.federation.GetAuthority(identity.FederationASN)
 	f.saveTLSRoot(root)
-	outdated := testutil.Must(identity.LoadAuthority(f.getAnchorDirectory()))
 	require.NoError(t, root.ReplaceRoot())
-	require.NoError(t, f.newAnchorClient().AddTrust(t.Context(), api.Trust{TLSUpdate: root.RootPEM()}))
-	revokeWith := func(authority *identity.Authority) {
-		f.anchorProcess.stopDaemon()
-		require.NoError(t, authority.RevokeMember(testASN))
-		f.saveTLSRoot(authority)
-		require.NoError(t, f.anchor.RevokeMember(testASN, authority.GetMemberRevocationTime(testASN)))
-		// This request awaits no TLS revocation, so its confirmation shows that the daemon has considered both.
-		require.NoError(t, f.anchor.RevokeMember(testASN+1, time.Time{}))
-		f.anchorProcess.startDaemon()
-		f.waitUntil("the other revocation is confirmed", func() bool { return !f.anchor.IsRevocationPending(testASN + 1) })
-		f.anchorProcess.stopDaemon()
-	}
-	revokeWith(outdated)
-	require.True(t, f.anchor.IsRevocationPending(testASN))
-	revokeWith(root)
-	require.False(t, f.anchor.IsRevocationPending(testASN))
+	client := f.newAnchorClient()
+	require.NoError(t, client.AddTrust(t.Context(), api.Trust{TLSUpdate: root.RootPEM()}))
+	federation := f.openFederation(f.getAnchorDirectory())
+	require.NoError(t, federation.RevokeMember(t.Context(), testASN))
+	f.waitUntil("the member's keys are gone", func() bool { return len(f.fabric.validateMirror().RouterKeys) == 0 })
+	require.False(t, f.revokeMember(federation, testASN, 2*time.Second))
+
+	f.saveTLSRoot(root) // The trust anchor signs the revocation again, without a further command.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.True(t, federation.WaitForRevocation(ctx, testASN))
+}
+
+func TestQueuedRevocationAloneRevokesTheTLSAuthority(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.saveTLSRoot(f.federation.GetAuthority(identity.FederationASN))
+	federation := f.openFederation(f.getAnchorDirectory())
+	f.admitMember(federation, 64501)
+	tlsKey := testutil.Must(federation.GetMember(64501)).TLSKeys[0]
+	require.NoError(t, f.anchor.RevokeMember(64501)) // The first write of `federation revoke`.
+	client := f.newAnchorClient()
+	f.waitUntil("the TLS authority is revoked", func() bool {
+		trust, err := client.ReadTrust(t.Context())
+		return err == nil && identity.HasMemberRevocation(trust.TLSUpdate, 64501, tlsKey)
+	})
 }
 
 func TestTLSRootIsNotRetiredWhileUnrecordedNodeDependsOnIt(t *testing.T) {
 	f := startFixture(t, 1, nil) // The root has no record of the trust anchor's credentials.
 	f.saveTLSRoot(f.federation.GetAuthority(identity.FederationASN))
-	federation := testutil.Must(enrolment.OpenFederation(f.getAnchorDirectory()))
+	federation := f.openFederation(f.getAnchorDirectory())
 	const holder = "pathseal://federation/ca/ca"
 	require.Contains(t, testutil.Must(federation.ReplaceTLSRoot(t.Context())), holder)
 	require.ErrorContains(t, federation.RetireTLSRoot(t.Context()), holder)
 	testutil.Must(enrolment.IssueCredentials(f.getAnchorDirectory(), t.TempDir(), identity.RoleCA, "ca", nil))
 	require.NotContains(t, testutil.Must(federation.ReplaceTLSRoot(t.Context())), holder)
+}
+
+func TestTLSRootIsNotRetiredWhileStoppedNodeOfAnotherHostDependsOnIt(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.saveTLSRoot(f.federation.GetAuthority(identity.FederationASN))
+	standby, _, directory := f.createStandbyAnchor()
+	testutil.Must(enrolment.IssueCredentials(filepath.Dir(directory), t.TempDir(), identity.RoleCache, "backup", nil)) // It never runs.
+	standby.startDaemon()
+	const holder = "pathseal://federation/cache/backup"
+	listHolders := func() []string {
+		return testutil.Must(f.openFederation(f.getAnchorDirectory()).ReplaceTLSRoot(t.Context()))
+	}
+	f.waitUntil("the log has the cache", func() bool { return len(f.anchor.projectState().Nodes) > 0 })
+	require.Contains(t, listHolders(), holder)
+	testutil.Must(enrolment.RevokeCredentials(t.Context(), f.getAnchorDirectory(), identity.RoleCache, "backup"))
+	require.NotContains(t, listHolders(), holder)
 }

@@ -3,8 +3,6 @@ package ca_test
 import (
 	"encoding/json"
 	"fmt"
-	"net/http"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,13 +18,12 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
-	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // createStandbyAnchor returns a stopped trust anchor with a copy of the active one's directory.
-func (f *fixture) createStandbyAnchor() (process *testProcess, commands *anchor.TrustAnchor, membersDirectory string) {
+func (f *fixture) createStandbyAnchor() (process *testProcess, commands anchorCommands, membersDirectory string) {
 	directory := f.t.TempDir()
 	f.anchorProcess.stopDaemon()
 	require.NoError(f.t, os.CopyFS(directory, os.DirFS(f.getAnchorDirectory())))
@@ -35,7 +32,8 @@ func (f *fixture) createStandbyAnchor() (process *testProcess, commands *anchor.
 	membersDirectory = filepath.Join(directory, ca.MembersDirectoryName)
 	settings := f.createSettings(0, directory)
 	settings.TrustAnchor, settings.MembersDirectory = true, config.Path(membersDirectory)
-	commands = testutil.Must(anchor.LoadTrustAnchor(settings.KeyFile.String(), settings.CertificateFile.String(), membersDirectory))
+	commands.TrustAnchor = testutil.Must(
+		anchor.LoadTrustAnchor(settings.KeyFile.String(), settings.CertificateFile.String(), membersDirectory))
 	return f.createProcess(roles.Run, &settings, &settings.Common), commands, membersDirectory
 }
 
@@ -54,7 +52,7 @@ func TestStandbyAnchorStoresCertificateAfterMemberRollover(t *testing.T) {
 	standby.startDaemon()
 	newSKI := f.startCARollover(testASN, f.member)
 	f.waitUntil("the standby has the new key's certificate", func() bool {
-		members, _ := commands.ListMembers()
+		members := testutil.Must(commands.ListMembers())
 		return slices.ContainsFunc(members, func(member api.Member) bool { return member.SKI == newSKI && !member.Revoked })
 	})
 }
@@ -63,19 +61,15 @@ func TestStandbyAnchorKeepsItsASNChangeThroughRolloverInNewEpoch(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	require.NoError(t, f.federation.GetAuthority(testASN).Save(filepath.Dir(f.memberSettings.KeyFile.String())))
 	standby, commands, _ := f.createStandbyAnchor()
-	testutil.Must(commands.ReplaceMember(f.createMemberRequest(), testASN, []netip.Prefix{testPrefix}, []uint32{additionalASN},
-		anchor.KeptLists{Prefixes: true}))
+	testutil.Must(commands.ReplaceMember(f.createMemberRequest(), testASN, nil, &[]uint32{additionalASN}))
 	standby.startDaemon()
-	f.waitUntil("the standby has saved the ledger", func() bool {
-		_, err := os.Stat(filepath.Join(standby.getDataDirectory(), "ledger.jsonl"))
-		return err == nil
-	})
+	f.waitUntil("the active trust anchor has the change", func() bool { return len(testutil.Must(f.anchor.ListMembers())[0].ASNs) == 2 })
 	standby.stopDaemon()
 	f.startEpoch(2)
 	newSKI := f.startCARollover(testASN, f.member) // It needs the active trust anchor's publication in the new epoch.
 	standby.startDaemon()
 	f.waitUntil("the standby has the additional ASN for the new key", func() bool {
-		members, _ := commands.ListMembers()
+		members := testutil.Must(commands.ListMembers())
 		return slices.ContainsFunc(members, func(member api.Member) bool {
 			return member.SKI == newSKI && !member.Revoked && slices.Contains(member.ASNs, additionalASN)
 		})
@@ -98,32 +92,22 @@ func TestStandbyAnchorStoresSuccessionAndRestoresItInNewEpoch(t *testing.T) {
 	})
 }
 
-func TestStandbyAnchorRecordsOnlyItsEarlierRevocationRequest(t *testing.T) {
+func TestRevocationStartsAtTheEarlierRequestOfAStoppedStandby(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	standby, commands, _ := f.createStandbyAnchor()
-	client := f.newAnchorClient() // It has no lease.
+	client := f.newAnchorClient()
 	readMember := func() ledger.Member {
 		return testutil.Must(client.UpdateLedgerCopy(t.Context(), publication.LedgerCopy{}, 0)).State.GetMember(testASN)
 	}
-	requireFenced := func(entries ...ledger.Entry) {
-		_, err := client.AppendEntries(t.Context(), entries...)
-		require.Equal(t, http.StatusConflict, httpapi.GetStatus(err))
-	}
-	require.NoError(t, commands.RevokeMember(testASN, time.Time{}))
-	earlier := ledger.Entry{
-		Kind: ledger.KindMemberRevoked, ID: "earlier", Member: testASN, EnrolmentSKI: readMember().EnrolmentSKI, OccurredAt: time.Now(),
-	}
-	requireFenced(earlier)
+	require.NoError(t, commands.RevokeMember(testASN))
+	requestedAt := time.Now()
 	time.Sleep(2 * time.Second) // The ledger ignores a difference of up to 1 s.
-	require.NoError(t, f.anchor.RevokeMember(testASN, time.Time{}))
+	require.NoError(t, f.anchor.RevokeMember(testASN))
 	f.waitUntil("the member is revoked", func() bool { return readMember().IsRevoked() })
-	later := earlier
-	later.ID, later.OccurredAt = "later", time.Now()
-	requireFenced(earlier, later)
 	standby.startDaemon()
 	f.waitUntil("the revocation starts at the first request", func() bool {
 		startedAt := readMember().Revocations[0].SuspectedAt
-		return !startedAt.IsZero() && !startedAt.After(earlier.OccurredAt)
+		return !startedAt.IsZero() && !startedAt.After(requestedAt)
 	})
 }
 
@@ -141,10 +125,10 @@ func TestStandbyAnchorStoresCertificateDespiteRevocationOfEarlierEnrolment(t *te
 	standby.startDaemon()
 	newSKI := f.startCARollover(testASN, f.member)
 	f.waitUntil("the standby has the new key's certificate", func() bool {
-		members, err := commands.ListMembers()
-		return err == nil && slices.ContainsFunc(members, func(member api.Member) bool { return member.SKI == newSKI && !member.Revoked })
+		members := testutil.Must(commands.ListMembers())
+		return slices.ContainsFunc(members, func(member api.Member) bool { return member.SKI == newSKI && !member.Revoked })
 	})
-	require.True(t, commands.IsRevocationPending(testASN))
+	require.True(t, f.anchor.projectState().Members[testASN].IsCertified())
 }
 
 func TestRefusedSuccessionDoesNotBlockRevocation(t *testing.T) {
@@ -153,9 +137,7 @@ func TestRefusedSuccessionDoesNotBlockRevocation(t *testing.T) {
 	f.anchorProcess.stopDaemon()
 	refused := marshalVersionedJSON([]api.Succession{{Next: f.anchor.GetCertificate().Raw}})
 	require.NoError(t, os.WriteFile(filepath.Join(f.anchorSettings.MembersDirectory.String(), ca.SuccessionsFileName), refused, 0o600))
-	require.NoError(t, root.RevokeMember(testASN))
 	f.saveTLSRoot(root)
-	require.NoError(t, f.anchor.RevokeMember(testASN, root.GetMemberRevocationTime(testASN)))
 	f.anchorProcess.startDaemon()
-	f.waitUntil("the revocation is confirmed", func() bool { return !f.anchor.IsRevocationPending(testASN) })
+	require.True(t, f.revokeMember(f.openFederation(f.getAnchorDirectory()), testASN, time.Minute))
 }

@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,7 +33,7 @@ func TestMemberRenewalRevocationAndReenrolment(t *testing.T) {
 	f.installCertificate(renewed)
 	require.NoError(t, f.reloadMember())
 
-	require.NoError(t, f.anchor.RevokeMember(testASN, time.Time{}))
+	require.NoError(t, f.anchor.RevokeMember(testASN))
 	f.waitUntil("the member's keys are gone", func() bool { return len(f.fabric.validateMirror().RouterKeys) == 0 })
 	request := testutil.Must(ca.CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
 	for _, asn := range []uint32{testASN, 64501} {

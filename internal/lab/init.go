@@ -148,7 +148,7 @@ func (p *plan) writeNetwork(member *identity.Authority, trustAnchor *anchor.Trus
 	if err != nil {
 		return err
 	}
-	certificate, err := trustAnchor.CertifyMember(request, asn, listPrefixes(network))
+	certificate, err := trustAnchor.CertifyMember(anchor.Projection{}, request, asn, listPrefixes(network))
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,52 +9,58 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/authority/federation"
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca"
-	"pathseal.example/pathseal/internal/ca/follower"
 	"pathseal.example/pathseal/internal/ca/publisher"
-	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
-	"pathseal.example/pathseal/internal/rpki"
 )
 
 const (
 	alarmMemberExpiring     = "member_certificate_expiring"
 	alarmMembersUnreadable  = "members_unreadable"
 	alarmCertificateMissing = "member_certificate_missing"
-	alarmCertificateIgnored = "member_certificate_ignored"
 	alarmMembersNotSaved    = "members_not_saved"
-	// directoryPollInterval is how often the trust anchor looks for changes that commands have made.
+	// directoryPollInterval is how often the trust anchor looks for requests that commands have queued.
 	directoryPollInterval = 200 * time.Millisecond
+	// retryInterval is how often it repeats a failed commit, or the attempt to start the log.
+	retryInterval = 2 * time.Second
 )
 
-// anchorDaemon records in the ledger what commands have written to the members directory, publishes
-// the members that the ledger certifies, and writes the result back to the directory.
+// anchorDaemon follows the federation's log and commits its directory's outbox. With the lease, it also publishes the state.
 type anchorDaemon struct {
 	*ca.Node
 	directory membersDirectory
+	keys      *anchorKeys
+	log       *federationLog
 	trust     trustWriter
-	// historyWriter writes keyHistoryFileName.
-	historyWriter durable.TimeoutWriter
+	// stateWriter writes the members directory.
+	stateWriter durable.TimeoutWriter
 
-	// reconcileMutex serializes reconcilePublication, which calls the repository, and guards members and rollovers.
+	// provisionalMutex serializes the changes of provisional.
+	provisionalMutex sync.Mutex
+
+	// reconcileMutex serializes reconcileState, which calls the repository, and guards members and rolloverRecords.
 	reconcileMutex sync.Mutex
-	// members is nil before the first read-back.
-	members   *memberSet
-	rollovers []api.CARolloverRecord
+	// members is nil at a standby, and before the first read-back.
+	members         *certificateSet
+	rolloverRecords []api.CARolloverRecord
 
 	mutex sync.Mutex
-	// record is nil before the first read-back. encodedRecord is the publisher's latest record.
-	record        *anchorRecord
+	// provisional is the active trust anchor's state until the log has it, which needs every replica to be upgraded. It may be nil.
+	provisional *federation.State
+	// encodedRecord is the publisher's latest record.
 	encodedRecord []byte
 	// ordered is the publisher's latest input, and acknowledged the latest that the repository has.
 	ordered, acknowledged anchorPublication
@@ -61,37 +68,46 @@ type anchorDaemon struct {
 
 type anchorPublication struct {
 	members  []api.Member
-	requests map[uint32]revocationRequest
 	removals map[uint32]pendingRemoval
 	// endorsedSKI is the trust anchor's next key, or zero.
 	endorsedSKI model.SKI
-	// isStored means that the members directory matches the publication.
-	isStored bool
 }
 
 // Role runs the trust anchor.
 var Role = ca.Role{Run: runAnchor, RunStandby: runStandby, IsCertificateSerial: func(string) bool { return true }}
 
 func runAnchor(ctx context.Context, n *ca.Node) error {
-	anchor := newAnchorDaemon(n)
-	n.SetReloadHook(func(*ca.LoadedConfig) error { return anchor.reconcilePublication(ctx) })
-	origins, err := newOriginKeeper(n, anchor.exchangeReturns)
+	a, err := newAnchorDaemon(n)
 	if err != nil {
 		return err
 	}
-	return n.RunTasks(ctx, anchor.recoverMembers, anchor.watchDirectory, origins.mirrorRepository)
+	httpapi.HandleJSON(a.Daemon.Mux, "POST "+api.PathKeyRevoke, httpapi.AllowFederation(identity.RoleOperator), a.handleKeyRevocation)
+	httpapi.HandleQuery(a.Daemon.Mux, "GET "+api.PathMembers, httpapi.AllowRead, func(*http.Request) ([]api.Member, error) {
+		_, acknowledged := a.getPublications()
+		return append([]api.Member{}, acknowledged.members...), nil
+	})
+	a.SetSuccessorPublisher(a)
+	a.SetReloadHook(func(*ca.LoadedConfig) error {
+		_, invalid := a.directory.readOutbox(a.keys.stored.Certificate)
+		return invalid.joinErrors("")
+	})
+	return a.RunTasks(ctx, a.recoverMembers, a.followState, a.watchRollovers, a.watchRemovals, newOriginKeeper(a).mirrorRepository)
 }
 
-func newAnchorDaemon(shared *ca.Node) *anchorDaemon {
-	a := &anchorDaemon{Node: shared, directory: membersDirectory(shared.Settings.MembersDirectory)}
-	a.acknowledged.members = []api.Member{}
-	httpapi.HandleJSON(a.Daemon.Mux, "POST "+api.PathKeyRevoke, httpapi.AllowFederation(identity.RoleOperator), a.handleKeyRevocation)
-	a.SetSuccessorPublisher(a)
-	httpapi.HandleQuery(shared.Daemon.Mux, "GET "+api.PathMembers, httpapi.AllowRead, func(*http.Request) ([]api.Member, error) {
-		_, acknowledged := a.getPublications()
-		return acknowledged.members, nil
-	})
-	return a
+func runStandby(ctx context.Context, n *ca.Node) error {
+	a, err := newAnchorDaemon(n)
+	if err != nil {
+		return err
+	}
+	return a.followState(ctx)
+}
+
+func newAnchorDaemon(n *ca.Node) (a *anchorDaemon, err error) {
+	a = &anchorDaemon{
+		Node: n, directory: membersDirectory(n.Settings.MembersDirectory), keys: newAnchorKeys(n.Settings.KeyFile.String(), n.GetIssuer()),
+	}
+	a.log, err = a.openLog()
+	return a, err
 }
 
 func (a *anchorDaemon) getPublications() (ordered, acknowledged anchorPublication) {
@@ -104,102 +120,137 @@ func (a *anchorDaemon) getAuthorityDirectory() string {
 	return filepath.Dir(a.Settings.KeyFile.String())
 }
 
-// recoverMembers is the trust anchor's publisher.RecoverFunc.
-func (a *anchorDaemon) recoverMembers(ctx context.Context, readBack publisher.ReadBack) error {
-	_ = a.synchronizeTrust(ctx, trustHeadStart) // watchDirectory repeats it.
-	a.adoptRecord(readBack.Record)
-	// readBack omits a successor's revoked certificate, and a publication that does not reissue it ends that key.
-	rollovers, err := a.Repository.ListMemberRollovers(ctx)
-	if err != nil && httpapi.GetStatus(err) != http.StatusNotFound {
-		return err
-	}
-	a.reconcileMutex.Lock()
-	a.rollovers = rollovers
-	a.members = newMemberSet(readBack, a.Settings.ManifestLifetime.Duration())
-	a.members.removals.inherited = a.getRecord()
-	a.reconcileMutex.Unlock()
-	// After any other error the valid files are published, and an alarm names the others.
-	if err := a.reconcilePublication(ctx); errors.Is(err, errNotRecorded) {
-		return err
-	}
-	return nil
-}
-
 func (a *anchorDaemon) IsEndorsed(ski model.SKI) bool {
 	_, acknowledged := a.getPublications()
 	return acknowledged.endorsedSKI == ski
 }
 
-// reconcilePublication reconciles the members directory with the ledger, and passes the result to the publisher.
-func (a *anchorDaemon) reconcilePublication(ctx context.Context) error {
-	a.reconcileMutex.Lock()
-	defer a.reconcileMutex.Unlock()
-	in, inputErr := a.readInputs()
-	if a.members == nil { // The first read-back calls again.
-		ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, inputErr)
-		return inputErr
+// recoverMembers is the trust anchor's publisher.RecoverFunc. A start, a takeover, a restore and a new epoch all take this path.
+func (a *anchorDaemon) recoverMembers(ctx context.Context, readBack publisher.ReadBack) error {
+	if _, err := a.log.Synchronize(ctx); err != nil && !a.precedesLog(err) {
+		return fmt.Errorf("read the federation's log: %w", err)
 	}
-	next, err := a.members.reconcileLedger(in, func(entries []ledger.Entry) (follower.View, error) { return a.appendEntries(ctx, entries) })
-	if errors.Is(err, errNotRecorded) {
-		ca.SetErrorAlarm(a.Daemon.Alarms, ca.AlarmLedgerNotWritten, daemon.SeverityCritical, err)
-		a.mutex.Lock()
-		a.ordered.isStored = false // watchDirectory repeats the call.
-		a.mutex.Unlock()
+	if _, err := a.readRollovers(ctx); err != nil {
 		return err
 	}
-	err = errors.Join(inputErr, err)
-	a.Daemon.Alarms.Clear(ca.AlarmLedgerNotWritten)
-	ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, err)
-
-	published := memberCertificates{current: a.members.current, revoked: next.revoked}
-	ordered := anchorPublication{
-		members: published.describeMembers(listEndedCAKeys(in.ledger.State)), requests: in.stored.requests, removals: a.members.removals.pending,
+	a.reconcileMutex.Lock()
+	removals := removalGate{timeout: a.Settings.ManifestLifetime.Duration()}
+	if a.members != nil {
+		removals.pending = a.members.removals.pending
+	} else {
+		record := a.adoptRecord(readBack.Record)
+		removals.pending = record.listRemovals()
+		a.prepareSeed(readBack, record)
 	}
-	isChanged := len(next.revoked) != len(in.stored.revoked) || !maps.EqualFunc(next.current, in.stored.current, isSameSerial)
-	ordered.isStored = !isChanged || a.changeDirectory(func() error { return a.directory.storeMembers(in.stored, next) })
-	a.updateExpiryAlarm(ordered.members)
+	a.members = newCertificateSet(readBack, removals)
+	a.reconcileMutex.Unlock()
+	return a.reconcileState(ctx)
+}
+
+// reconcileState commits what the log lacks, and makes the repository and the members directory follow the result.
+func (a *anchorDaemon) reconcileState(ctx context.Context) error {
+	a.reconcileMutex.Lock()
+	defer a.reconcileMutex.Unlock()
+	queued, invalid := a.directory.readOutbox(a.keys.stored.Certificate)
+	ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, invalid.joinErrors(""))
+	if view := a.log.GetView(); a.members == nil && (!view.IsRead || view.Revision == 0) {
+		return nil // The first read-back, or the first read of the log, calls again.
+	}
+	err := a.commitInputs(ctx, queued)
+	if ctx.Err() == nil {
+		ca.SetErrorAlarm(a.Daemon.Alarms, ca.AlarmLedgerNotWritten, daemon.SeverityCritical, err)
+	}
+	// The publication wakes the caches, which then find the TLS revocation that belongs to it.
+	_ = a.synchronizeTrust(ctx, trustHeadStart) // followState repeats it.
+	if a.members != nil && err == nil {
+		err = a.publishState(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if a.log.GetView().Revision == 0 {
+		queued = nil // Only this process has decided them.
+	}
+	state := a.getState()
+	err = a.stateWriter.RunWrite(string(a.directory), func() error {
+		return errors.Join(a.directory.storeReplicas(a.Settings.Repository), a.directory.storeState(state, queued))
+	})
+	ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersNotSaved, daemon.SeverityWarning, err)
+	return nil
+}
+
+// commitInputs commits the seed, the queued requests, and what only the ledger or this host's TLS root has recorded.
+func (a *anchorDaemon) commitInputs(ctx context.Context, queued []queuedRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, ca.AcknowledgementTimeout)
+	defer cancel()
+	if err := a.commitSeed(ctx); err != nil {
+		return err
+	}
+	var nodes []identity.FederationClient
+	if root, err := identity.LoadAuthority(a.getAuthorityDirectory()); err == nil { // tls_revocation_pending reports an invalid file.
+		nodes = root.ListIssuedClients()
+	}
+	successions, _ := a.directory.loadSuccessions() // synchronizeTrust reports an invalid file.
+	_, err := a.commitEvents(ctx, func(state federation.State) []authority.Event {
+		return slices.Concat(state.ListLedgerEvents(a.Ledger.GetView().State), state.ListNodeEvents(nodes),
+			state.ListSuccessionEvents(successions...))
+	})
+	if err != nil {
+		return err
+	}
+	return submitRequests(ctx, a.commitEvents, queued, a.getClock, func(refusal error) {
+		a.Daemon.Logger.Warn("queued request discarded", "error", refusal)
+	})
+}
+
+// publishState commits the steps of the members' key rollovers, and passes the certificates to the publisher. It requires reconcileMutex.
+func (a *anchorDaemon) publishState(ctx context.Context) error {
+	var withheldASNs []uint32
+	var issueErr error
+	applyState := func(state federation.State) {
+		withheldASNs, issueErr = a.members.applyState(state, a.Ledger.GetView().State, a.GetIssuer(), a.getClock().Now)
+	}
+	rollovers, verifyErr := a.verifyRollovers()
+	state, err := a.commitEvents(ctx, func(state federation.State) (events []authority.Event) {
+		applyState(state)
+		for _, rollover := range rollovers {
+			// A key that the member has not prepared for a prefix removal must not take over.
+			if !a.members.removals.isPending(rollover.asn) {
+				events = append(events, rollover.listEvents(state, a.getClock().Now)...)
+			}
+		}
+		return events
+	})
+	if err != nil {
+		state = a.getState() // A revocation must not wait for a rollover.
+	}
+	applyState(state)
+	if failure := errors.Join(verifyErr, issueErr); failure != nil {
+		a.Daemon.Logger.Warn("a member certificate cannot be issued", "error", failure)
+	}
+	a.setDesired(state)
 	a.updateRemovalAlarm()
-	a.updateCertificateAlarms(next)
-	a.setDesired(ordered, next.revoked)
+	a.SetListAlarm(alarmCertificateMissing, "the certificates of these members have expired, or a recovery has lost their replacement; "+
+		"certify them again", formatASNs(slices.Compact(withheldASNs)))
+	a.SetListAlarm(alarmMemberExpiring, "member certificates expire within 60 days",
+		formatASNs(slices.DeleteFunc(state.ListASNs(), func(asn uint32) bool {
+			member := state.Members[asn]
+			return !member.IsCertified() || time.Until(member.Enrolment.Validity.NotAfter) >= ca.CertificateAlarmMargin
+		})))
 	return err
 }
 
-// readInputs returns every valid input even if others fail. It requires reconcileMutex.
-func (a *anchorDaemon) readInputs() (in memberInputs, err error) {
-	issuer := a.GetIssuer()
-	in = memberInputs{ledger: a.Ledger.GetView(), now: time.Now()}
-	in.issueCertificate = func(subject *rpki.Certificate, template rpki.CATemplate) (*rpki.Certificate, error) {
-		return issuer.IssueCACertificate(subject.GetCAKey(), template)
+func formatASNs(asns []uint32) (names []string) {
+	for _, asn := range asns {
+		names = append(names, fmt.Sprintf("AS%d", asn))
 	}
-	in.stored, err = a.directory.readMembers(issuer.Certificate)
-	for _, record := range a.rollovers {
-		succession, verifyErr := rpki.Succession(record.Succession).Verify()
-		err = errors.Join(err, verifyErr)
-		if verifyErr == nil && record.Phase != api.CAPhasePrepare {
-			in.rollovers = append(in.rollovers,
-				keyRollover{record.ASN, succession.Previous.SKI, succession.Next, record.Phase == api.CAPhaseRevoke})
-		}
-	}
-	return in, err
-}
-
-// appendEntries returns the ledger after entries. It ignores a refusal, which means that the view was outdated.
-func (a *anchorDaemon) appendEntries(ctx context.Context, entries []ledger.Entry) (follower.View, error) {
-	ctx, cancel := context.WithTimeout(ctx, ca.RecordTimeout)
-	defer cancel()
-	_, err := a.Ledger.Append(ctx, entries...)
-	if err == nil {
-		err = a.Ledger.Synchronize(ctx)
-	}
-	return a.Ledger.GetView(), err
+	return names
 }
 
 // setDesired requires reconcileMutex.
-func (a *anchorDaemon) setDesired(ordered anchorPublication, revoked []*rpki.Certificate) {
-	desired := &publisher.Desired{Certificates: a.members.listCertificates(), RevokedSerials: map[string]time.Time{}}
-	for _, certificate := range revoked {
-		desired.RevokedSerials[publisher.FormatSerial(certificate.SerialNumber)] = certificate.NotAfter
-	}
+func (a *anchorDaemon) setDesired(state federation.State) {
+	ordered := anchorPublication{members: state.DescribeMembers(), removals: a.members.removals.pending}
+	desired := a.members.buildDesired(state)
 	if endorsement, ski := a.GetEndorsement(); endorsement != nil {
 		desired.Certificates[ca.FormatCertificateName(endorsement)] = endorsement.Raw
 		ordered.endorsedSKI = ski
@@ -213,118 +264,67 @@ func (a *anchorDaemon) setDesired(ordered anchorPublication, revoked []*rpki.Cer
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if previous := a.Publisher.GetDesired(); previous != nil && reflect.DeepEqual(ordered, a.ordered) &&
+		maps.EqualFunc(previous.Certificates, desired.Certificates, bytes.Equal) {
+		a.Publisher.ReviewRetention() // A new Desired would interrupt the signing of retained ROAs.
+		return
+	}
 	a.ordered = ordered
 	a.Publisher.SetDesired(desired)
 }
 
-func (a *anchorDaemon) updateCertificateAlarms(next memberCertificates) {
-	var names, paths []string
-	for _, member := range a.Ledger.GetView().ListMembers() {
-		if member.IsCertified() && a.members.current[member.ASN] == nil {
-			names = append(names, fmt.Sprintf("AS%d", member.ASN))
+// inputVersion identifies the inputs of reconcileState.
+type inputVersion struct {
+	revision, epoch, ledgerPosition uint64
+	endorsedSKI                     model.SKI
+	directoryTime, authorityTime    time.Time
+}
+
+func (a *anchorDaemon) readInputVersion() inputVersion {
+	readModificationTime := func(path string) time.Time {
+		if info, err := os.Stat(path); err == nil {
+			return info.ModTime()
 		}
+		return time.Time{}
 	}
-	a.SetListAlarm(alarmCertificateMissing, "another host has certified members and not published them; certify them again here", names)
-	for _, asn := range a.members.listIgnored(next) {
-		paths = append(paths, a.directory.formatMemberPath(asn, ca.MemberExtension))
+	view := a.log.GetView()
+	_, endorsedSKI := a.GetEndorsement()
+	return inputVersion{
+		revision: view.Revision, epoch: view.Epoch, ledgerPosition: a.Ledger.GetView().GetPosition(), endorsedSKI: endorsedSKI,
+		directoryTime: readModificationTime(string(a.directory)),
+		authorityTime: readModificationTime(filepath.Join(a.getAuthorityDirectory(), identity.AuthorityFileName)),
 	}
-	a.SetListAlarm(alarmCertificateIgnored, "certificates have wrong dates, or were issued before the member's latest enrolment "+
-		"or revocation, and are not published; remove the files, or certify the members again", paths)
 }
 
-// changeDirectory runs change under the lock that the federation's commands take, and reports whether it succeeded.
-// After durable.WriteTimeout it leaves change running, with the lock.
-func (a *anchorDaemon) changeDirectory(change func() error) bool {
-	lock, err := durable.LockDirectory(a.getAuthorityDirectory())
-	if errors.Is(err, durable.ErrLocked) {
-		return false
-	} else if err == nil {
-		err = new(durable.TimeoutWriter).RunWrite(string(a.directory), func() error { return errors.Join(change(), lock.Close()) })
-	}
-	ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersNotSaved, daemon.SeverityWarning, err)
-	return err == nil
-}
-
-func (a *anchorDaemon) updateExpiryAlarm(members []api.Member) {
-	var expiring []string
-	for _, member := range members {
-		if !member.Revoked && time.Until(member.ExpiresAt) < ca.CertificateAlarmMargin {
-			expiring = append(expiring, fmt.Sprintf("AS%d", member.ASN))
-		}
-	}
-	a.SetListAlarm(alarmMemberExpiring, "member certificates expire within 60 days", expiring)
-}
-
-// watchDirectory republishes when the members directory, the ledger or a key rollover changes, and hourly for the expiry alarm.
-func (a *anchorDaemon) watchDirectory(ctx context.Context) error {
+// followState calls reconcileState when one of its inputs changes, and at least once per cycle, until ctx ends.
+func (a *anchorDaemon) followState(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
-	group.Go(func() { a.watchRollovers(ctx) })
-	group.Go(func() { a.watchRemovals(ctx) })
-	group.Go(func() { a.confirmRevocations(ctx) })
-	group.Go(func() { a.watchKeyHistory(ctx) })
-	var modifiedAt, nextReadAt time.Time
-	var ledgerPosition uint64
-	for clock.Sleep(ctx, directoryPollInterval) {
-		info, err := os.Stat(string(a.directory))
-		ordered, _ := a.getPublications()
-		_, endorsedSKI := a.GetEndorsement()
-		switch now := time.Now(); {
-		case err == nil && !info.ModTime().Equal(modifiedAt):
-			// Timestamps are coarse, so one more read follows for a change in the same tick.
-			modifiedAt = info.ModTime()
-			nextReadAt = now
-		case now.After(nextReadAt) || endorsedSKI != ordered.endorsedSKI || a.Ledger.GetView().GetPosition() != ledgerPosition:
-			ledgerPosition = a.Ledger.GetView().GetPosition()
-			nextReadAt = now.Add(time.Hour)
-		case !ordered.isStored:
-			nextReadAt = clock.SelectEarlier(nextReadAt, now.Add(time.Second))
-			continue
-		default:
-			continue
+	group.Go(func() { _ = a.log.Run(ctx) }) // It ends only with ctx.
+	group.Go(func() {
+		for clock.Sleep(ctx, directoryPollInterval) {
+			_ = a.synchronizeTrust(ctx, ca.AcknowledgementTimeout) // It raises an alarm.
 		}
-		// The publication wakes the caches, which then find the TLS revocation that belongs to it.
-		_ = a.synchronizeTrust(ctx, trustHeadStart)
-		_ = a.reconcilePublication(ctx) // Both raise an alarm.
+	})
+	var reconciled inputVersion
+	var dueAt time.Time
+	for ctx.Err() == nil {
+		view, changed := a.log.WatchView()
+		if version := a.readInputVersion(); version != reconciled || time.Now().After(dueAt) {
+			dueAt = time.Now().Add(a.Settings.Cycle.Duration())
+			if a.reconcileState(ctx) != nil || view.Revision == 0 { // It raises an alarm.
+				dueAt = clock.SelectEarlier(dueAt, time.Now().Add(retryInterval))
+			}
+			if version.directoryTime != reconciled.directoryTime { // Timestamps are coarse, so a change in the same tick needs another read.
+				dueAt = time.Now()
+			}
+			reconciled = version
+		}
+		select {
+		case <-changed:
+		case <-time.After(directoryPollInterval):
+		case <-ctx.Done():
+		}
 	}
 	return nil
-}
-
-// watchRollovers republishes when a member's CA key rollover advances.
-func (a *anchorDaemon) watchRollovers(ctx context.Context) {
-	isSame := func(x, y api.CARolloverRecord) bool { return x.NewSKI == y.NewSKI && x.Phase == y.Phase }
-	succeededAt := time.Now()
-	for clock.Sleep(ctx, min(model.Cycle(a.Settings.Cycle.Duration()).PollInterval(), time.Second)) {
-		rollovers, err := a.Repository.ListMemberRollovers(ctx)
-		if err == nil {
-			succeededAt = time.Now()
-		}
-		if err == nil || time.Since(succeededAt) > a.Settings.Cycle.Duration() {
-			ca.SetErrorAlarm(a.Daemon.Alarms, ca.AlarmRepositoryUnreachable, daemon.SeverityWarning, err)
-		}
-		a.reconcileMutex.Lock()
-		isChanged := err == nil && !slices.EqualFunc(rollovers, a.rollovers, isSame)
-		if isChanged {
-			a.rollovers = rollovers
-		}
-		a.reconcileMutex.Unlock()
-		if isChanged {
-			_ = a.reconcilePublication(ctx) // It raises an alarm.
-		}
-	}
-}
-
-// confirmRevocations publishes TLS revocations, and removes each revocationRequest once the repository
-// has both its RPKI and its TLS revocation. `federation revoke` waits for that.
-func (a *anchorDaemon) confirmRevocations(ctx context.Context) {
-	for clock.Sleep(ctx, directoryPollInterval) {
-		_, acknowledged := a.getPublications()
-		err := a.synchronizeTrust(ctx, ca.AcknowledgementTimeout)
-		if err != nil && !errors.Is(err, errSuccessionRefused) || !acknowledged.isStored {
-			continue
-		}
-		if requests := a.trust.selectPublished(acknowledged.requests); len(requests) > 0 {
-			a.changeDirectory(func() error { return a.directory.removeRequests(requests) })
-		}
-	}
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/authority/federation"
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/ca"
@@ -17,7 +19,6 @@ import (
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
-	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/publication"
@@ -25,8 +26,9 @@ import (
 )
 
 const (
-	alarmOriginsRetained = "origins_retained"
-	maxMirrorInterval    = 10 * time.Second
+	alarmOriginsRetained    = "origins_retained"
+	releasedOriginsFileName = "retained-origins.json"
+	maxMirrorInterval       = 10 * time.Second
 	// departureRefreshTimeout leaves most of the publisher's attempt for signing the copies.
 	departureRefreshTimeout = 750 * time.Millisecond
 	// keeperPollInterval is how often a request checks whether the keeper has done what it waits for.
@@ -35,50 +37,35 @@ const (
 
 // originKeeper feeds an originSelector from the repository. It is the trust anchor's publisher.RetentionSource.
 type originKeeper struct {
-	node          *ca.Node
+	anchor        *anchorDaemon
 	readRequested chan struct{}
-	// exchangeReturns is anchorDaemon.exchangeReturns.
-	exchangeReturns func(returnNumbers) returnNumbers
-	// file and its content, stored, belong to the publisher's goroutine.
-	file   *ca.StateFile[savedOrigins]
-	stored savedOrigins
-	// resumeOnce selects the call of SelectROAs that resumes the departures of an earlier process.
-	resumeOnce sync.Once
 
 	mutex    sync.Mutex
 	selector *originSelector
 	// readAt, on clock.Now, is the start of the latest successful read, and readError the result of the latest read.
 	readAt    time.Duration
 	readError error
+	// causes holds api.RetainedOrigins.Cause for the latest selection. It is nil before the first.
+	causes map[uint32]string
 	// published is nil until the publisher has read its point.
 	published []api.RetainedOrigins
 }
 
-func newOriginKeeper(node *ca.Node, exchangeReturns func(returnNumbers) returnNumbers) (*originKeeper, error) {
-	file := ca.NewStateFile[savedOrigins](node.Settings, originsFileName, node.Daemon.Alarms, alarmOriginsNotSaved)
-	stored, err := file.LoadState()
-	if err != nil {
-		return nil, err
-	}
-	keeper := &originKeeper{node: node, readRequested: make(chan struct{}, 1), file: file, stored: stored,
-		exchangeReturns: exchangeReturns, selector: newOriginSelector(model.Cycle(node.Settings.Cycle))}
-	keeper.selector.saved = stored
+func newOriginKeeper(anchor *anchorDaemon) *originKeeper {
+	node := anchor.Node
+	selector := newOriginSelector(model.Cycle(node.Settings.Cycle))
+	keeper := &originKeeper{anchor: anchor, readRequested: make(chan struct{}, 1), selector: selector}
 	node.Publisher.SetRetentionSource(keeper)
 	httpapi.HandleQuery(node.Daemon.Mux, "GET "+api.PathOrigins, httpapi.AllowRead, func(*http.Request) ([]api.RetainedOrigins, error) {
 		return keeper.listPublished()
 	})
 	httpapi.HandleJSON(node.Daemon.Mux, "POST "+api.PathOriginsEnd, httpapi.AllowFederation(identity.RoleOperator), keeper.endOrigins)
-	return keeper, nil
+	return keeper
 }
 
 // mirrorRepository reads the members' objects until ctx ends.
 func (k *originKeeper) mirrorRepository(ctx context.Context) error {
-	directory := membersDirectory(k.node.Settings.MembersDirectory)
-	storeReplicas := func() error { return directory.storeReplicas(k.node.Settings.Repository) }
-	if err := new(durable.TimeoutWriter).RunWrite(string(directory), storeReplicas); err != nil {
-		k.node.Daemon.Logger.Warn("saving the replica addresses failed", "error", err)
-	}
-	mirror := rrdp.NewClient(k.node.Daemon.Credentials, k.node.Settings.Repository, k.node.Settings.Cycle.Duration())
+	mirror := rrdp.NewClient(k.anchor.Daemon.Credentials, k.anchor.Settings.Repository, k.anchor.Settings.Cycle.Duration())
 	defer mirror.Close()
 	for ctx.Err() == nil {
 		startedAt := clock.Now()
@@ -88,7 +75,7 @@ func (k *originKeeper) mirrorRepository(ctx context.Context) error {
 		if err == nil {
 			k.selector.applyChanges(update.Changes)
 			k.readAt = startedAt
-			k.node.Publisher.ReviewRetention()
+			k.anchor.Publisher.ReviewRetention()
 		}
 		k.mutex.Unlock()
 		delay := min(k.selector.cycle.PollInterval(), maxMirrorInterval)
@@ -131,61 +118,92 @@ func (k *originKeeper) refreshMirror(ctx context.Context) error {
 	return nil
 }
 
-// SelectROAs implements publisher.RetentionSource.
+// SelectROAs implements publisher.RetentionSource. The log has the copies before they are published, so no recovery loses them alone.
 func (k *originKeeper) SelectROAs(ctx context.Context, input publisher.RetentionInput) (publisher.RetainedROAs, error) {
-	k.synchronizeReturns()
-	defer k.synchronizeReturns()
-	var stored memberCertificates
-	k.resumeOnce.Do(func() { // The daemon raises an alarm for an unreadable file.
-		stored, _ = membersDirectory(k.node.Settings.MembersDirectory).readMembers(k.node.GetIssuer().Certificate)
-	})
-	k.mutex.Lock()
-	k.selector.decisions = k.node.Ledger.GetView().State
-	k.selector.resumeDepartures(input, stored.revoked)
-	hasDeparture := k.selector.recordDepartures(input)
-	hasMirror, departedASNs := k.readAt != 0, slices.Collect(maps.Keys(k.selector.departed))
-	lostASNs := slices.Collect(maps.Keys(k.selector.listLostROAs(input)))
-	k.mutex.Unlock()
-	var readErr error
-	var changes []publication.Change
-	if !hasMirror {
-		changes, readErr = k.readMembers(ctx, slices.Concat(departedASNs, lostASNs))
+	state := k.anchor.getState()
+	in := originInputs{certificates: groupByMember(input.Next), issuer: k.anchor.GetIssuer()}
+	if !state.AreOriginsImported {
+		in.released = k.listReleasedROAs(state, input)
 	}
-	if hasDeparture && (hasMirror || readErr != nil) {
-		refresh, cancel := context.WithTimeout(ctx, departureRefreshTimeout)
-		defer cancel()
-		readErr = k.refreshMirror(refresh)
+	departedASNs := listDepartedASNs(state)
+	changes, err := k.readDepartedMembers(ctx, slices.AppendSeq(slices.Clone(departedASNs), maps.Keys(in.released)))
+	if err != nil {
+		return nil, err
+	}
+	state, err = k.anchor.commitEvents(ctx, func(state federation.State) []authority.Event {
+		k.mutex.Lock()
+		defer k.mutex.Unlock()
+		in.now = time.Now()
+		if k.readAt == 0 {
+			defer clear(k.selector.directories) // The first read starts from an empty mirror.
+			k.selector.applyChanges(changes)
+		}
+		// A member that has departed meanwhile has not been read. Its departure causes another call.
+		return slices.DeleteFunc(k.selector.listEvents(state, in), func(event authority.Event) bool {
+			return state.Members[event.Member].Departed.IsSet() && !slices.Contains(departedASNs, event.Member)
+		})
+	})
+	if err != nil {
+		return nil, err
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.selector.decisions = k.node.Ledger.GetView().State
-	switch {
-	case k.readAt == 0 && readErr != nil:
-		return nil, readErr
-	case k.readAt == 0:
-		defer clear(k.selector.directories) // The first read starts from an empty mirror.
-		k.selector.applyChanges(changes)
-		return k.selector.selectDepartedROAs(input, time.Now()), nil
-	case readErr != nil:
-		k.node.Daemon.Logger.Warn("the ROAs of a removed member are copied from an earlier read", "error", readErr)
+	retained := k.selector.listRetainedROAs(state)
+	k.causes = map[uint32]string{}
+	for asn := range retained {
+		k.causes[asn] = state.Members[asn].Origins.Cause
 	}
-	return k.selector.selectROAs(input, time.Now()), nil
+	return retained, nil
 }
 
-func (k *originKeeper) synchronizeReturns() {
+func listDepartedASNs(state federation.State) []uint32 {
+	return slices.DeleteFunc(state.ListASNs(), func(asn uint32) bool { return !state.Members[asn].Departed.IsSet() })
+}
+
+// readDepartedMembers makes the mirror current for asns. Before its first read, it returns their objects instead.
+func (k *originKeeper) readDepartedMembers(ctx context.Context, asns []uint32) ([]publication.Change, error) {
 	k.mutex.Lock()
-	returns := k.selector.returns
+	hasMirror := k.readAt != 0
 	k.mutex.Unlock()
-	returns = k.exchangeReturns(returns)
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	k.selector.returns = returns
+	if len(asns) == 0 {
+		return nil, nil
+	} else if !hasMirror {
+		return k.readMembers(ctx, asns)
+	}
+	ctx, cancel := context.WithTimeout(ctx, departureRefreshTimeout)
+	defer cancel()
+	if err := k.refreshMirror(ctx); err != nil {
+		k.anchor.Daemon.Logger.Warn("the ROAs of a removed member are copied from an earlier read", "error", err)
+	}
+	return nil, nil
+}
+
+// releasedOrigins is the part of release 0.3.0's releasedOriginsFileName that a recovery of the repository can have lost.
+type releasedOrigins struct {
+	Epoch uint64                 `json:"epoch"`
+	ROAs  publisher.RetainedROAs `json:"roas"`
+}
+
+// listReleasedROAs returns the published copies, and the saved ones of members that are still revoked.
+func (k *originKeeper) listReleasedROAs(state federation.State, input publisher.RetentionInput) publisher.RetainedROAs {
+	released := publisher.RetainedROAs{}
+	maps.Copy(released, input.Published)
+	saved, err := ca.NewStateFile[releasedOrigins](k.anchor.Settings, releasedOriginsFileName, nil, "").LoadState()
+	if err != nil {
+		k.anchor.Daemon.Logger.Warn("the saved origins of an earlier release are ignored", "error", err)
+	}
+	for asn, payloads := range saved.ROAs {
+		if member := state.Members[asn]; saved.Epoch != input.Epoch && !member.IsCertified() && len(member.OriginsEnds) == 0 {
+			released[asn] = payloads
+		}
+	}
+	return released
 }
 
 // readMembers returns the objects of a few members, for a revocation that cannot wait for the first read of the whole repository.
 func (k *originKeeper) readMembers(ctx context.Context, asns []uint32) (changes []publication.Change, err error) {
 	for _, asn := range asns {
-		objects, err := k.node.Repository.ReadMemberObjects(ctx, asn)
+		objects, err := k.anchor.Repository.ReadMemberObjects(ctx, asn)
 		if err != nil {
 			return nil, fmt.Errorf("read the ROAs of AS%d: %w", asn, err)
 		}
@@ -197,29 +215,18 @@ func (k *originKeeper) readMembers(ctx context.Context, asns []uint32) (changes 
 // ConfirmROAs implements publisher.RetentionSource.
 func (k *originKeeper) ConfirmROAs(retained publisher.RetainedROAs) {
 	k.mutex.Lock()
-	k.selector.confirmSelection(retained)
-	saved := k.selector.saved
-	k.mutex.Unlock()
-	if !saved.isEqual(k.stored) && k.file.SaveState(saved) == nil { // A failure raises an alarm.
-		k.stored = saved
-	}
-	k.setPublished(retained)
-}
-
-func (k *originKeeper) setPublished(retained publisher.RetainedROAs) {
-	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.selector.causes == nil {
+	if k.causes == nil {
 		return
 	}
 	k.published = []api.RetainedOrigins{}
 	var subjects []string
 	for _, asn := range slices.Sorted(maps.Keys(retained)) {
-		cause := cmp.Or(k.selector.causes[asn], api.OriginsMemberRevoked)
+		cause := cmp.Or(k.causes[asn], api.OriginsMemberRevoked)
 		k.published = append(k.published, api.RetainedOrigins{ASN: asn, Cause: cause, PayloadCount: len(retained[asn])})
 		subjects = append(subjects, fmt.Sprintf("AS%d (%s)", asn, cause))
 	}
-	k.node.SetListAlarm(alarmOriginsRetained,
+	k.anchor.SetListAlarm(alarmOriginsRetained,
 		"the trust anchor publishes these members' last ROAs until they return, or until 'pathseal federation end-origins'", subjects)
 }
 
@@ -238,11 +245,7 @@ func (k *originKeeper) endOrigins(request *http.Request, input api.OriginsEnd) (
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), ca.AcknowledgementTimeout)
 	defer cancel()
-	basis, err := k.node.Repository.ReadLedgerPosition(ctx)
-	if err == nil {
-		err = k.refreshMirror(ctx)
-	}
-	if err != nil {
+	if err := k.refreshMirror(ctx); err != nil {
 		return ended, httpapi.Errorf(http.StatusServiceUnavailable, "nothing was changed: %v", err)
 	}
 	published, err := k.listPublished()
@@ -254,14 +257,24 @@ func (k *originKeeper) endOrigins(request *http.Request, input api.OriginsEnd) (
 	if index < 0 {
 		return ended, httpapi.Errorf(http.StatusNotFound, "the trust anchor publishes no ROA for AS%d", input.ASN)
 	}
-	k.mutex.Lock()
-	entry := k.selector.newOriginsEnd(input.ASN)
-	k.mutex.Unlock()
-	entry.Basis, entry.Actor, entry.Reason = basis, httpapi.GetCaller(request).String(), input.Reason
-	if err := k.node.CommitRequest(ctx, entry); err != nil {
-		return ended, err
+	enrolmentSKI := k.anchor.getState().Members[input.ASN].Enrolment.SKI
+	state, err := k.anchor.commitEvents(ctx, func(state federation.State) []authority.Event {
+		member := state.Members[input.ASN]
+		if member.Enrolment.SKI != enrolmentSKI {
+			return nil
+		}
+		k.mutex.Lock()
+		defer k.mutex.Unlock()
+		end := k.selector.newOriginsEnd(input.ASN, member, k.anchor.getClock().Now)
+		end.Actor, end.Reason = httpapi.GetCaller(request).String(), input.Reason
+		return []authority.Event{end}
+	})
+	if err != nil {
+		return ended, httpapi.Errorf(http.StatusServiceUnavailable, "the repository has not acknowledged the request; repeat it: %w", err)
+	} else if state.Members[input.ASN].Enrolment.SKI != enrolmentSKI {
+		return ended, httpapi.Errorf(http.StatusPreconditionFailed, "AS%d has enrolled again since the request", input.ASN)
 	}
-	k.node.Publisher.ReviewRetention()
+	k.anchor.Publisher.ReviewRetention()
 	if !k.waitUntil(ctx, func() bool { return !slices.ContainsFunc(k.published, isMember) }) {
 		return ended, httpapi.Errorf(http.StatusServiceUnavailable, "the end of the origins of AS%d is recorded, but not published yet",
 			input.ASN)

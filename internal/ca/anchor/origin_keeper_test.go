@@ -6,20 +6,17 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
-	"pathseal.example/pathseal/internal/ca/follower"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/node/identity/identitytest"
-	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
@@ -28,6 +25,8 @@ func TestRevocationBeforeTheFirstReadOfTheMirrorKeepsTheMembersROAs(t *testing.T
 	f.now = time.Now()
 	f.certifyMember(f.member.Key, firstPrefix, secondPrefix)
 	f.publishROA(firstPrefix, secondPrefix)
+
+	f.revokeMember()
 
 	federation := identitytest.NewFederation(t)
 	replica := federation.IssueCredentials(0, identity.RoleRepo, "0")
@@ -38,16 +37,15 @@ func TestRevocationBeforeTheFirstReadOfTheMirrorKeepsTheMembersROAs(t *testing.T
 	go func() {
 		_ = httpapi.Serve(t.Context(), tls.NewListener(listener, replica.NewServerConfig(true)), mux, slog.New(slog.DiscardHandler))
 	}()
-	node := newOfflineDaemon(t).Node
-	node.Ledger = follower.New(filepath.Join(t.TempDir(), "ledger"), 0)
-	node.Repository = publication.NewClient(federation.IssueCredentials(0, identity.RoleCA, "anchor"),
+	a := newOfflineDaemon(t)
+	a.Repository = publication.NewClient(federation.IssueCredentials(0, identity.RoleCA, "anchor"),
 		[]string{listener.Addr().String()}, 10*time.Minute)
-	defer node.Repository.Close()
-	keeper := &originKeeper{node: node, selector: newOriginSelector(f.cycle)}
-	keeper.resumeOnce.Do(func() {})
-	keeper.exchangeReturns = func(returns returnNumbers) returnNumbers { return returns }
+	defer a.Repository.Close()
+	a.Publisher = publisher.New(publisher.Options{Issuer: f.anchor})
+	a.log, a.provisional = testutil.Must(a.openLog()), &f.state
+	keeper := &originKeeper{anchor: a, selector: newOriginSelector(f.cycle)}
 
-	retained, err := keeper.SelectROAs(t.Context(), publisher.RetentionInput{Current: []*rpki.Certificate{f.member.Certificate}})
+	retained, err := keeper.SelectROAs(t.Context(), publisher.RetentionInput{})
 	require.NoError(t, err)
 	require.Len(t, retained[originsASN], 2)
 }

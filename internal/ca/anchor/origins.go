@@ -1,14 +1,16 @@
 package anchor
 
 import (
+	"bytes"
 	"maps"
-	"math"
 	"math/big"
 	"path"
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/authority/federation"
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
@@ -23,22 +25,17 @@ type originSelector struct {
 	cycle model.Cycle
 	// directories mirrors the members' publication points, by ASN.
 	directories map[uint32]*memberDirectory
-	// decisions holds the ledger's entries of ledger.FederationKinds.
-	decisions *ledger.State
-	// departed holds, by ASN, the certificates of an ended enrolment until its payloads are published.
-	departed map[uint32][]*rpki.Certificate
-	// causes holds api.RetainedOrigins.Cause for the result of selectROAs.
-	causes map[uint32]string
-	// selected is the latest result of selectROAs, or nil, and saved the latest that the repository has acknowledged.
-	selected *savedOrigins
-	saved    savedOrigins
-	// returns tells a former holder of the lease that its saved copies are outdated, although the member has no ROA any more.
-	returns returnNumbers
+	// decoded holds, by ASN, the last result of decodeOrigins.
+	decoded map[uint32]decodedOrigins
+}
+
+type decodedOrigins struct {
+	encoded  []byte
+	payloads []publisher.Payload
 }
 
 func newOriginSelector(cycle model.Cycle) *originSelector {
-	return &originSelector{cycle: cycle, directories: map[uint32]*memberDirectory{}, decisions: &ledger.State{},
-		departed: map[uint32][]*rpki.Certificate{}}
+	return &originSelector{cycle: cycle, directories: map[uint32]*memberDirectory{}, decoded: map[uint32]decodedOrigins{}}
 }
 
 // memberDirectory is one member's publication point.
@@ -93,127 +90,128 @@ func (s *originSelector) identifyPublication(asn uint32) (hash string, number *b
 	return publication.HashObjects(manifests), number
 }
 
-// newOriginsEnd returns the entry that ends the origins of a member's latest publication.
-func (s *originSelector) newOriginsEnd(asn uint32) ledger.Entry {
+// newOriginsEnd returns the event that ends the origins of a member's latest publication.
+func (s *originSelector) newOriginsEnd(asn uint32, member federation.Member, now time.Time) authority.Event {
 	hash, number := s.identifyPublication(asn)
-	return ledger.Entry{Kind: ledger.KindOriginsEnded, Member: asn, ID: hash, Subject: number.String()}
+	return authority.Event{Entry: ledger.Entry{
+		Kind: ledger.KindOriginsEnded, Member: asn, EnrolmentSKI: member.Enrolment.SKI, ID: hash, Subject: number.String(),
+		OccurredAt: clock.SelectLater(now, member.AdmittedAt),
+	}}
 }
 
 // isPublicationEnded reports whether the federation has ended the origins of a member's publication, or of a later one
 // that `repo recover` has lost.
-func (s *originSelector) isPublicationEnded(asn uint32) bool {
-	ends, _ := s.decisions.ListEntries(ledger.Query{Member: asn, Kinds: []ledger.Kind{ledger.KindOriginsEnded}}, math.MaxInt)
-	if len(ends) == 0 {
+func (s *originSelector) isPublicationEnded(asn uint32, member federation.Member) bool {
+	if len(member.OriginsEnds) == 0 {
 		return false
 	}
 	hash, number := s.identifyPublication(asn)
-	return slices.ContainsFunc(ends, func(end ledger.Entry) bool {
-		return end.ID == hash || end.EnrolmentSKI == s.decisions.GetMember(asn).EnrolmentSKI && number.Cmp(end.GetEndedManifestNumber()) < 0
+	return slices.ContainsFunc(member.OriginsEnds, func(end federation.OriginsEnd) bool {
+		return end.ManifestHash == hash || end.EnrolmentSKI == member.Enrolment.SKI && isBelow(number, end.ManifestNumber)
 	})
 }
 
-func groupByMember(certificates []*rpki.Certificate) map[uint32][]*rpki.Certificate {
-	groups := map[uint32][]*rpki.Certificate{}
-	for _, certificate := range certificates {
-		if asn := ca.GetMemberASN(certificate); asn != 0 {
-			groups[asn] = append(groups[asn], certificate)
-		}
-	}
-	return groups
+// isBelow reports whether number is below decimal, which may be empty.
+func isBelow(number *big.Int, decimal string) bool {
+	other, isNumber := new(big.Int).SetString(decimal, 10)
+	return isNumber && number.Cmp(other) < 0
 }
 
-// recordDepartures reports whether input ends an enrolment.
-func (s *originSelector) recordDepartures(input publisher.RetentionInput) (hasDeparture bool) {
-	next := groupByMember(input.Next)
-	lost := s.listLostROAs(input)
-	for asn, current := range groupByMember(input.Current) {
-		if lost[asn] != nil {
-			delete(s.departed, asn) // The recovered repository may have older ROAs of the member.
-		} else if len(next[asn]) == 0 || next[asn][0].GetEnrolmentSKI() != current[0].GetEnrolmentSKI() {
-			s.departed[asn] = current
-			hasDeparture = true
-		}
-	}
-	return hasDeparture
+// originInputs is what an originSelector needs besides the members' objects and the federation's state.
+type originInputs struct {
+	// certificates holds, by ASN, those of the trust anchor's next publication.
+	certificates map[uint32][]*rpki.Certificate
+	issuer       *rpki.Issuer
+	// released holds the copies that an earlier release has published or saved.
+	released publisher.RetainedROAs
+	now      time.Time
 }
 
-// selectROAs returns what the trust anchor should publish with input.Next.
-func (s *originSelector) selectROAs(input publisher.RetentionInput, now time.Time) publisher.RetainedROAs {
-	certified := groupByMember(input.Next)
-	retained := s.copyDepartedROAs(input, now)
-	s.causes = map[uint32]string{}
-	for asn, certificates := range certified {
-		isExpiring := s.isExpiring(asn, certificates, now)
-		if !isExpiring && retained[asn] == nil {
-			continue
+// listEvents returns the events that give state the copies that the trust anchor should publish.
+func (s *originSelector) listEvents(state federation.State, in originInputs) (events []authority.Event) {
+	for _, asn := range state.ListASNs() {
+		member := state.Members[asn]
+		stored := s.decodeOrigins(asn, member.Origins)
+		payloads, origins := stored, member.Origins
+		if !state.AreOriginsImported && stored == nil && !s.isPublicationEnded(asn, member) {
+			payloads, origins.Cause = in.released[asn], api.OriginsMemberRevoked
 		}
-		switch own := s.listPayloads(asn, certificates, now); {
-		case len(own) == 0: // A CA publishes its first manifest before its ROAs.
-			retained[asn] = selectCovered(retained[asn], certificates[0].Resources)
-			s.causes[asn] = api.OriginsNotPublished
-		case isExpiring:
-			retained[asn] = own
-			s.causes[asn] = api.OriginsExpiring
-		default:
-			delete(retained, asn)
-			_, number := s.identifyPublication(asn)
-			s.returns = mergeReturns(s.returns, returnNumbers{asn: number.String()})
+		if member.Departed.IsSet() {
+			if own := s.listDepartedPayloads(asn, member, in); len(own) > 0 {
+				payloads = own
+			}
+			origins = federation.Origins{Cause: api.OriginsMemberRevoked}
 		}
-	}
-	return s.finishSelection(input, retained)
-}
-
-// selectDepartedROAs is selectROAs for a mirror that has only the departed members' objects.
-func (s *originSelector) selectDepartedROAs(input publisher.RetentionInput, now time.Time) publisher.RetainedROAs {
-	retained := s.copyDepartedROAs(input, now)
-	for asn, certificates := range groupByMember(input.Next) {
-		if s.departed[asn] != nil {
-			retained[asn] = selectCovered(retained[asn], certificates[0].Resources)
+		// The publication may still be that of an earlier state.
+		if certificates := in.certificates[asn]; len(certificates) > 0 && member.IsEnrolledAs(certificates[0].GetEnrolmentSKI()) {
+			payloads, origins = s.reviewCertifiedMember(asn, member, payloads, origins, in)
+		}
+		if len(payloads) == 0 {
+			origins = federation.Origins{}
+		}
+		if member.Departed.IsSet() || !slices.Equal(payloads, stored) || origins.Cause != member.Origins.Cause ||
+			origins.ManifestNumber != member.Origins.ManifestNumber {
+			origins.Payloads = encodePayloads(payloads)
+			events = append(events, federation.NewOriginsChange(asn, member, origins))
 		}
 	}
-	return s.finishSelection(input, retained)
+	if !state.AreOriginsImported {
+		events = append(events, federation.NewOriginsImport())
+	}
+	return events
 }
 
-// copyDepartedROAs returns the existing copies with those of the departed members.
-func (s *originSelector) copyDepartedROAs(input publisher.RetentionInput, now time.Time) publisher.RetainedROAs {
+// listDepartedPayloads returns the last ROAs of the member's enrolment that has ended.
+func (s *originSelector) listDepartedPayloads(asn uint32, member federation.Member, in originInputs) []publisher.Payload {
+	var certificates []*rpki.Certificate
+	for _, key := range member.Departed.Keys.Value {
+		if certificate, err := issueCertificate(in.issuer, asn, member.Departed, key); err == nil { // Otherwise it was never published.
+			certificates = append(certificates, certificate)
+		}
+	}
+	if _, number := s.identifyPublication(asn); s.isPublicationEnded(asn, member) || isBelow(number, member.Origins.ManifestNumber) {
+		return nil
+	}
+	return s.listPayloads(asn, certificates, in.now)
+}
+
+// reviewCertifiedMember returns what replaces the copies, which are payloads and origins, of a member that has a certificate.
+func (s *originSelector) reviewCertifiedMember(
+	asn uint32, member federation.Member, payloads []publisher.Payload, origins federation.Origins, in originInputs,
+) ([]publisher.Payload, federation.Origins) {
+	certificates := in.certificates[asn]
+	isExpiring := s.isExpiring(asn, certificates, in.now)
+	if !isExpiring && len(payloads) == 0 {
+		return nil, origins
+	}
+	own := s.listPayloads(asn, certificates, in.now)
+	switch _, number := s.identifyPublication(asn); {
+	case isBelow(number, origins.ManifestNumber): // A recovery has brought back an earlier publication.
+		return selectCovered(payloads, certificates[0].Resources), origins
+	case len(own) == 0: // A CA publishes its first manifest before its ROAs.
+		return selectCovered(payloads, certificates[0].Resources), federation.Origins{Cause: api.OriginsNotPublished}
+	case isExpiring && !s.isPublicationEnded(asn, member):
+		return own, federation.Origins{Cause: api.OriginsExpiring, ManifestNumber: number.String()}
+	}
+	return nil, origins
+}
+
+// listRetainedROAs returns the copies of state.
+func (s *originSelector) listRetainedROAs(state federation.State) publisher.RetainedROAs {
 	retained := publisher.RetainedROAs{}
-	maps.Copy(retained, input.Published)
-	maps.Copy(retained, s.listLostROAs(input))
-	for asn, certificates := range s.departed {
-		if s.isEndedAfterRevocation(asn, certificates[0].GetEnrolmentSKI()) {
-			delete(retained, asn)
-		} else if payloads := s.listPayloads(asn, certificates, now); len(payloads) > 0 {
+	for asn, member := range state.Members {
+		if payloads := s.decodeOrigins(asn, member.Origins); len(payloads) > 0 {
 			retained[asn] = payloads
 		}
 	}
 	return retained
 }
 
-// finishSelection removes the ended origins from retained, and records the result.
-func (s *originSelector) finishSelection(input publisher.RetentionInput, retained publisher.RetainedROAs) publisher.RetainedROAs {
-	maps.DeleteFunc(retained, func(asn uint32, payloads []publisher.Payload) bool {
-		return len(payloads) == 0 || s.isPublicationEnded(asn)
-	})
-	maps.DeleteFunc(s.departed, func(asn uint32, _ []*rpki.Certificate) bool { return slices.Equal(retained[asn], input.Published[asn]) })
-	s.recordSelection(input.Epoch, retained)
-	return retained
-}
-
-// isEndedAfterRevocation reports whether the federation has revoked an enrolment and then ended its origins. After
-// `repo recover`, the enrolment departs again with another publication than the one that the end names.
-func (s *originSelector) isEndedAfterRevocation(asn uint32, enrolmentSKI model.SKI) bool {
-	entries, _ := s.decisions.ListEntries(ledger.Query{Member: asn}, math.MaxInt)
-	isRevoked := false
-	for _, entry := range entries {
-		switch {
-		case entry.EnrolmentSKI != enrolmentSKI:
-		case entry.Kind == ledger.KindMemberRevoked:
-			isRevoked = true
-		case entry.Kind == ledger.KindOriginsEnded && isRevoked:
-			return true
-		}
+func (s *originSelector) decodeOrigins(asn uint32, origins federation.Origins) []publisher.Payload {
+	if !bytes.Equal(s.decoded[asn].encoded, origins.Payloads) {
+		s.decoded[asn] = decodedOrigins{origins.Payloads, decodePayloads(origins.Payloads)}
 	}
-	return false
+	return s.decoded[asn].payloads
 }
 
 func selectCovered(payloads []publisher.Payload, resources rpki.Resources) []publisher.Payload {

@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"crypto/rand"
 	"crypto/rsa"
 	"fmt"
 	"math/big"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/authority/federation"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ledger"
@@ -35,7 +37,7 @@ type originsFixture struct {
 	// member is nil while the member has no certificate.
 	member  *rpki.Issuer
 	objects map[string][]byte
-	input   publisher.RetentionInput
+	state   federation.State
 }
 
 func newOriginsFixture(t *testing.T) *originsFixture {
@@ -63,6 +65,20 @@ func (f *originsFixture) certifyMember(key *rsa.PrivateKey, prefixTexts ...strin
 	template := f.createTemplate(originsASN, rpki.NewResources([]uint32{originsASN}, prefixes))
 	certificate := testutil.Must(f.anchor.IssueCACertificate(&key.PublicKey, template))
 	f.member = &rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: f.anchor.Certificate.RepositoryURI + "member.cer"}
+	request := releasedCertificate{Certificate: certificate}.convertToRequest().Request
+	request.Certification.PrefixesAge, request.Certification.ASNsAge = 0, 0
+	f.decideRequest(request)
+}
+
+func (f *originsFixture) decideRequest(request federation.Request) {
+	latest := federation.NewRequest(rand.Text(), originsASN, f.now, f.state, f.state)
+	request.ID, request.RequestedAt, request.Supersedes = latest.ID, latest.RequestedAt, latest.Supersedes
+	_, f.state = f.state.DecideRequests([]federation.Request{request}, federation.Clock{Now: f.now})
+}
+
+func (f *originsFixture) revokeMember() {
+	f.member = nil
+	f.decideRequest(federation.Request{ASN: originsASN})
 }
 
 // publishROA replaces the member's objects by a manifest of seven days and at most one ROA.
@@ -89,24 +105,21 @@ func (f *originsFixture) publishROA(prefixTexts ...string) {
 // expectRetained makes one publication of the trust anchor and checks its payloads.
 func (f *originsFixture) expectRetained(expected ...string) {
 	f.t.Helper()
-	f.input.Current = f.input.Next
-	f.input.Next = nil
+	in := originInputs{issuer: f.anchor, now: f.now}
 	if f.member != nil {
-		f.input.Next = []*rpki.Certificate{f.member.Certificate}
+		in.certificates = map[uint32][]*rpki.Certificate{originsASN: {f.member.Certificate}}
 	}
-	f.recordDepartures(f.input)
-	f.input.Published = f.selectROAs(f.input, f.now)
+	f.state = f.state.ApplyEvents(f.listEvents(f.state, in)...)
+	require.Empty(f.t, f.listEvents(f.state, in), "a second selection changes the state")
 	var actual []string
-	for _, payload := range f.input.Published[originsASN] {
+	for _, payload := range f.listRetainedROAs(f.state)[originsASN] {
 		actual = append(actual, fmt.Sprint(payload.Prefix))
 	}
 	require.Equal(f.t, expected, actual)
 }
 
 func (f *originsFixture) endOrigins() {
-	entry := f.newOriginsEnd(originsASN)
-	entry.EnrolmentSKI = f.decisions.GetMember(originsASN).EnrolmentSKI
-	f.decisions = f.decisions.ApplyEntries(entry)
+	f.state = f.state.ApplyEvents(f.newOriginsEnd(originsASN, f.state.Members[originsASN], f.now))
 }
 
 func TestEndOfOriginsAppliesToEarlierManifestsButNotToLaterOnes(t *testing.T) {
@@ -115,9 +128,12 @@ func TestEndOfOriginsAppliesToEarlierManifestsButNotToLaterOnes(t *testing.T) {
 
 func TestEndOfOriginsWithoutAManifestNumberAppliesToEarlierManifests(t *testing.T) {
 	checkEndAfterRecovery(newOriginsFixture(t), func(f *originsFixture) {
-		entry := f.newOriginsEnd(originsASN)
+		entry := f.newOriginsEnd(originsASN, f.state.Members[originsASN], f.now).Entry
 		entry.Subject, entry.Time = "", f.now
-		f.decisions = f.decisions.ApplyEntries(entry)
+		f.state = buildSeed(seedInputs{
+			readBack: publisher.ReadBack{Certificates: map[string]*rpki.Certificate{"member": f.member.Certificate}},
+			ledger:   new(ledger.State).ApplyEntries(entry), now: f.now,
+		})
 	})
 }
 
@@ -139,7 +155,7 @@ func checkEndAfterRecovery(f *originsFixture, endOrigins func(*originsFixture)) 
 
 func TestOriginsStayUntilTheNextEnrolmentHasPublishedROAs(t *testing.T) {
 	f := newOriginsFixture(t)
-	f.member = nil
+	f.revokeMember()
 	f.expectRetained(firstPrefix, secondPrefix)
 	f.expectRetained(firstPrefix, secondPrefix)
 	f.certifyMember(testutil.Must(rpki.GenerateKey()), firstPrefix, secondPrefix)
@@ -176,7 +192,7 @@ func TestEndOfOriginsCoversOnlyThePublicationThatItNames(t *testing.T) {
 	f.expectRetained()
 	f.publishROA(firstPrefix)
 	f.expectRetained()
-	f.member = nil
+	f.revokeMember()
 	f.expectRetained(firstPrefix)
 	f.endOrigins()
 	f.expectRetained()
@@ -185,10 +201,7 @@ func TestEndOfOriginsCoversOnlyThePublicationThatItNames(t *testing.T) {
 func TestEndOfARevokedMembersOriginsOutlivesARecoveryThatChangesItsPublication(t *testing.T) {
 	f := newOriginsFixture(t)
 	revoked := f.member
-	f.decisions = f.decisions.ApplyEntries(
-		ledger.Entry{Kind: ledger.KindMemberCertified, Member: originsASN, EnrolmentSKI: revoked.Certificate.GetEnrolmentSKI()},
-		ledger.Entry{Kind: ledger.KindMemberRevoked, Member: originsASN, EnrolmentSKI: revoked.Certificate.GetEnrolmentSKI()})
-	f.member = nil
+	f.revokeMember()
 	f.expectRetained(firstPrefix, secondPrefix)
 	f.endOrigins()
 	f.expectRetained()
@@ -197,13 +210,51 @@ func TestEndOfARevokedMembersOriginsOutlivesARecoveryThatChangesItsPublication(t
 	f.member = revoked
 	f.now = f.now.Add(time.Second)
 	f.publishROA(firstPrefix, secondPrefix)
-	f.input.Next = []*rpki.Certificate{revoked.Certificate}
-	f.member = nil
 	f.expectRetained()
 
 	f.certifyMember(testutil.Must(rpki.GenerateKey()), firstPrefix)
 	f.publishROA(firstPrefix)
 	f.expectRetained()
-	f.member = nil
+	f.revokeMember()
 	f.expectRetained(firstPrefix)
+}
+
+func TestCopiesOutliveARecoveryThatBringsBackEarlierROAs(t *testing.T) {
+	for name, endPublication := range map[string]func(*originsFixture){
+		"revoked":  (*originsFixture).revokeMember,
+		"expiring": func(f *originsFixture) { f.now = f.now.Add(7 * originsDay) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newOriginsFixture(t)
+			f.publishROA(firstPrefix)
+			backup := f.objects
+			f.now = f.now.Add(time.Hour)
+			f.publishROA(firstPrefix, secondPrefix)
+			endPublication(f)
+			f.expectRetained(firstPrefix, secondPrefix)
+			f.originSelector = newOriginSelector(f.cycle) // Another host takes over.
+			f.applyChanges(publication.DiffObjects(nil, backup))
+			f.expectRetained(firstPrefix, secondPrefix)
+		})
+	}
+}
+
+func TestCopiesOfAnEarlierReleaseAreAdoptedOnce(t *testing.T) {
+	f := newOriginsFixture(t)
+	payloads := f.listPayloads(originsASN, []*rpki.Certificate{f.member.Certificate}, f.now)
+	f.member, f.state = nil, federation.State{Members: map[uint32]federation.Member{originsASN: {}}}
+	in := originInputs{released: publisher.RetainedROAs{originsASN: payloads}}
+	f.state = f.state.ApplyEvents(f.listEvents(f.state, in)...)
+	f.expectRetained(firstPrefix, secondPrefix)
+	f.endOrigins()
+	require.Empty(t, f.listEvents(f.state, in))
+}
+
+func FuzzDecodePayloads(f *testing.F) {
+	prefix := rpki.ROAPrefix{Prefix: netip.MustParsePrefix("2001:db8::/32"), MaxLength: 48}
+	f.Add(encodePayloads([]publisher.Payload{{ROAPrefix: prefix, ASN: originsASN}}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		payloads := decodePayloads(encoded)
+		require.Equal(t, payloads, decodePayloads(encodePayloads(payloads)))
+	})
 }

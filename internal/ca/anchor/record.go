@@ -2,74 +2,67 @@ package anchor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
-	"maps"
+	"time"
 
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/node/api"
-	"pathseal.example/pathseal/internal/node/identity"
 )
 
-// anchorRecord is the trust anchor's record in the repository: the announcements
-// that replicas read, and what the next holder of the lease needs. It is immutable.
+// anchorRecord is the trust anchor's record in the repository: the progress of the prefix removals, which replicas read.
 type anchorRecord struct {
 	api.AnchorRecord
-	// Replacements has the keys of Removals, unless an earlier release wrote the record.
-	Replacements map[uint32]replacementRecord `json:"replacements,omitempty"`
-	TLSKeys      []identity.MemberKey         `json:"tls_keys,omitempty"`
-	Returns      returnNumbers                `json:"returns,omitempty"`
+	// AnnouncedAt has the keys of Removals.
+	AnnouncedAt map[uint32]time.Time `json:"announced_at,omitempty"`
+	releasedRecord
 }
 
-// getRecord returns nil before the first read-back.
-func (a *anchorDaemon) getRecord() *anchorRecord {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.record
+func newAnchorRecord(removals map[uint32]pendingRemoval) anchorRecord {
+	record := anchorRecord{
+		AnchorRecord: api.AnchorRecord{Version: api.AnchorRecordVersion, Removals: map[uint32]api.PrefixRemoval{}},
+		AnnouncedAt:  map[uint32]time.Time{},
+	}
+	for asn, removal := range removals {
+		record.Removals[asn], record.AnnouncedAt[asn] = removal.PrefixRemoval, removal.announcedAt
+	}
+	return record
 }
 
-// adoptRecord takes the record of the first read-back. Afterwards this process has the latest one.
-func (a *anchorDaemon) adoptRecord(content []byte) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.record != nil {
-		return
+func (r anchorRecord) listRemovals() map[uint32]pendingRemoval {
+	removals := map[uint32]pendingRemoval{}
+	for asn, removal := range r.Removals {
+		if announcedAt := cmp.Or(r.AnnouncedAt[asn], r.Replacements[asn].AnnouncedAt); !announcedAt.IsZero() {
+			removals[asn] = pendingRemoval{removal, announcedAt}
+		}
 	}
-	a.record = &anchorRecord{}
-	if len(content) == 0 {
-		a.encodedRecord = a.record.encodeJSON() // An empty record need not be written.
-	} else if err := json.Unmarshal(content, a.record); err != nil {
-		a.Daemon.Logger.Warn("the trust anchor's record is unreadable and will be replaced", "error", err)
-		a.record = &anchorRecord{}
-	}
-}
-
-// exchangeReturns adds returns to the record, and returns their union with those of earlier holders of the lease.
-func (a *anchorDaemon) exchangeReturns(returns returnNumbers) returnNumbers {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.record == nil {
-		return returns
-	}
-	record := *a.record
-	record.Returns = mergeReturns(record.Returns, returns)
-	if !maps.Equal(record.Returns, a.record.Returns) {
-		a.setRecord(record)
-	}
-	return record.Returns
-}
-
-// setRecord requires the mutex.
-func (a *anchorDaemon) setRecord(record anchorRecord) {
-	a.record = &record
-	if content := record.encodeJSON(); !bytes.Equal(content, a.encodedRecord) {
-		a.encodedRecord = content
-		a.Publisher.SetRecord(&publisher.Record{Content: content, Acknowledge: func(context.Context) {}})
-	}
+	return removals
 }
 
 func (r anchorRecord) encodeJSON() []byte {
-	r.Version = api.AnchorRecordVersion
 	content, _ := json.Marshal(r) // These types always encode.
 	return content
+}
+
+// adoptRecord returns the record of the first read-back. Afterwards this process has the latest one.
+func (a *anchorDaemon) adoptRecord(content []byte) (record anchorRecord) {
+	if len(content) == 0 {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.encodedRecord = newAnchorRecord(nil).encodeJSON() // An empty record need not be written.
+	} else if err := json.Unmarshal(content, &record); err != nil {
+		a.Daemon.Logger.Warn("the trust anchor's record is unreadable and will be replaced", "error", err)
+		return anchorRecord{}
+	}
+	return record
+}
+
+// announceRemovals requires the mutex. It is called for an acknowledged publication, so an announcement
+// is withdrawn only after its certificate has been published.
+func (a *anchorDaemon) announceRemovals(removals map[uint32]pendingRemoval) {
+	if content := newAnchorRecord(removals).encodeJSON(); !bytes.Equal(content, a.encodedRecord) {
+		a.encodedRecord = content
+		a.Publisher.SetRecord(&publisher.Record{Content: content, Acknowledge: func(context.Context) {}})
+	}
 }

@@ -19,7 +19,7 @@ func TestRestoredLocatorIsUpdatedAlthoughTheSuccessionsAreStored(t *testing.T) {
 	a := newOfflineDaemon(t)
 	directory := a.getAuthorityDirectory()
 	first := testutil.Must(CreateTrustAnchor(directory, []string{"https://rpki.example.net"}))
-	a.directory = first.directory
+	a.directory, a.keys = first.directory, first.keys
 	require.NoError(t, testutil.Must(identity.NewRoot()).Save(directory))
 	issuer := testutil.Must(ca.LoadIssuer(a.Settings.KeyFile.String(), filepath.Join(directory, ca.CertificateFileName), 0))
 	template := issuer.Certificate.GetCATemplate()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"net/http"
 	"net/url"
 	"path/filepath"
@@ -14,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/authority/federation"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -40,41 +41,17 @@ type trustWriter struct {
 	mutex        sync.Mutex
 	writer       durable.TimeoutWriter
 	acknowledged trustVersion
-	// publishedUpdate is the TLS update that the repository had afterwards. It skips the CRL of a retired root.
-	publishedUpdate []byte
-}
-
-// selectPublished returns the requests whose TLS revocation the repository has.
-func (w *trustWriter) selectPublished(requests map[uint32]revocationRequest) map[uint32]revocationRequest {
-	w.mutex.Lock()
-	update := w.publishedUpdate
-	w.mutex.Unlock()
-	published := maps.Clone(requests)
-	maps.DeleteFunc(published, func(asn uint32, request revocationRequest) bool {
-		return !identity.HasMemberRevocation(update, asn, request.TLSIssuedUntil)
-	})
-	return published
 }
 
 type trustVersion struct {
 	tlsUpdate       string
 	successionCount int
-	memberKeyCount  int
+	revokedKeyCount int
 	epoch           uint64
 }
 
-func (d membersDirectory) loadSuccessions() ([]api.Succession, error) {
-	successions, err := ca.LoadPEMFile(d.joinPath(ca.SuccessionsFileName), parseVersionedJSON[[]api.Succession])
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return *successions, nil
-}
-
-// synchronizeTrust gives the repository the TLS root's CRL and the key successions of the authority
-// directory, and the directory the successions that it lacks. It sends nothing if neither has changed.
+// synchronizeTrust gives the repository the TLS root's CRL, the state's revoked TLS authorities and the key successions,
+// and the directory the successions that it lacks. It sends nothing if none of them has changed.
 func (a *anchorDaemon) synchronizeTrust(ctx context.Context, timeout time.Duration) (err error) {
 	version := trustVersion{epoch: a.GetEpoch()}
 	if version.epoch == 0 {
@@ -90,30 +67,32 @@ func (a *anchorDaemon) synchronizeTrust(ctx context.Context, timeout time.Durati
 	if err != nil {
 		return err
 	}
-	version.tlsUpdate = string(local.TLSUpdate)
-	version.successionCount = len(local.Successions)
-	var memberKeys []identity.MemberKey
-	if record := a.getRecord(); record != nil {
-		memberKeys = record.TLSKeys
+	state := a.getState()
+	if len(state.Successions) > len(local.Successions) {
+		// A leaked former key can sign a commit, but cannot make this host derive its successor.
+		if _, err := a.keys.findLatestIssuer(state.Successions); err == nil {
+			local.Successions = state.Successions
+		}
 	}
-	version.memberKeyCount = len(memberKeys)
+	revokedKeys := state.ListRevokedTLSKeys()
+	version.tlsUpdate, version.successionCount, version.revokedKeyCount = string(local.TLSUpdate), len(local.Successions), len(revokedKeys)
 	a.trust.mutex.Lock()
 	isAcknowledged := version == a.trust.acknowledged
 	a.trust.mutex.Unlock()
 	if isAcknowledged {
 		return nil
 	}
-	local.TLSUpdate = slices.Concat(a.exportSupplement(memberKeys), local.TLSUpdate)
+	local.TLSUpdate = slices.Concat(a.exportSupplement(revokedKeys), local.TLSUpdate)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return a.exchangeTrust(ctx, local, version)
 }
 
 // exportSupplement only logs an error, which must not hold back the revocations of the ca_file.
-func (a *anchorDaemon) exportSupplement(memberKeys []identity.MemberKey) (supplement []byte) {
+func (a *anchorDaemon) exportSupplement(revokedKeys []identity.RevokedMemberKey) (supplement []byte) {
 	root, err := identity.LoadAuthority(a.getAuthorityDirectory())
 	if err == nil {
-		supplement, err = root.ExportSupplement(memberKeys)
+		supplement, err = root.ExportSupplement(revokedKeys)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		a.Daemon.Logger.Warn("reading the members' TLS authorities failed", "error", err)
@@ -121,7 +100,12 @@ func (a *anchorDaemon) exportSupplement(memberKeys []identity.MemberKey) (supple
 	return supplement
 }
 
+// AnnounceSuccessor commits succession while the previous key still signs the log, so that any holder of the log can restore it.
 func (a *anchorDaemon) AnnounceSuccessor(ctx context.Context, succession api.Succession) error {
+	_, err := a.commitEvents(ctx, func(state federation.State) []authority.Event { return state.ListSuccessionEvents(succession) })
+	if err != nil {
+		return err
+	}
 	return a.exchangeTrust(ctx, api.Trust{Successions: []api.Succession{succession}}, trustVersion{})
 }
 
@@ -146,7 +130,6 @@ func (a *anchorDaemon) exchangeTrust(ctx context.Context, local api.Trust, versi
 		return err
 	}
 	a.trust.acknowledged = version
-	a.trust.publishedUpdate = merged.TLSUpdate
 	return nil
 }
 
@@ -180,7 +163,7 @@ func (a *anchorDaemon) writeLocator(succession api.Succession) error {
 		return err
 	}
 	// The repository is not trusted to name the key: this anchor must be able to derive it.
-	if _, err := ca.DeriveKey(a.Settings.KeyFile.String(), next.GetKeyLabel(), next.GetCAKey()); err != nil {
+	if _, err := a.keys.deriveIssuer(next); err != nil {
 		return err
 	}
 	uris := slices.Clone(tal.URIs)

@@ -18,8 +18,8 @@ import (
 func FuzzParseMemberRequest(f *testing.F) {
 	f.Add(testutil.Must(ca.CreateMemberRequest(filepath.Join(f.TempDir(), ca.KeyFileName), 64500)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if request, err := parseMemberRequest(data, 64500); err == nil {
-			require.NotNil(t, request.publicKey)
+		if request, err := ParseMemberRequest(data, 64500); err == nil {
+			require.NotNil(t, request.PublicKey)
 		}
 	})
 }

@@ -18,6 +18,9 @@ const (
 	PathMemberRollovers = "/v1/member-rollovers"
 	// PathMemberObjects, followed by an ASN, is served by the repository: the trust anchor GETs that member's objects by URI.
 	PathMemberObjects = "/v1/member-objects/"
+	// PathMemberEnrolments, followed by an ASN, is served by the repository: the federation's operators GET the enrolment,
+	// a model.SKI, of each certificate that the trust anchor publishes for that member.
+	PathMemberEnrolments = "/v1/member-enrolments/"
 	// PathFederationClients is served by each replica: a federation operator GETs its identity.FederationClients.
 	PathFederationClients = "/v1/federation-clients"
 	// PathCARollover is served by a CA: GET its latest CARollover, or POST a CARolloverRequest.

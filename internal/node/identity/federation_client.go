@@ -2,12 +2,31 @@ package identity
 
 import (
 	"crypto/x509"
+	"slices"
+	"time"
 )
 
-// FederationClient is a node of the federation that has connected with a certificate from one root.
+// FederationClient is a node of the federation that has a certificate from one root.
 type FederationClient struct {
 	Identity    Identity `json:"identity"`
 	IssuerKeyID []byte   `json:"issuer_key_id"`
+	// IssuedAt and ExpiresAt are zero if a replica reports the certificate, which is then valid.
+	IssuedAt  time.Time `json:"issued_at,omitzero"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+}
+
+// ListIssuedClients returns the latest unrevoked certificate that this copy of the root has issued for each node, under each root.
+func (a *Authority) ListIssuedClients() (clients []FederationClient) {
+	isListed := map[string]bool{}
+	for _, issued := range slices.Backward(a.issued) {
+		holder, err := Parse(issued.Holder)
+		key := issued.Holder + string(issued.IssuerKeyID)
+		if err == nil && holder.Role != RoleOperator && issued.RevokedAt.IsZero() && issued.IssuerKeyID != nil && !isListed[key] {
+			isListed[key] = true
+			clients = append(clients, FederationClient{holder, issued.IssuerKeyID, issued.NotBefore, issued.NotAfter})
+		}
+	}
+	return clients
 }
 
 // recordClient retains the latest verified chain of each federation node under each root.
@@ -31,7 +50,7 @@ func (c *Credentials) ListFederationClients() []FederationClient {
 	for _, chain := range c.clientChains {
 		client, err := FromCertificate(chain[0])
 		if err == nil && c.current.checkRevocation(chain) == nil && checkExpiry(chain) == nil {
-			clients = append(clients, FederationClient{client, chain[0].AuthorityKeyId})
+			clients = append(clients, FederationClient{Identity: client, IssuerKeyID: chain[0].AuthorityKeyId})
 		}
 	}
 	return clients

@@ -2,7 +2,6 @@ package identity
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"crypto/x509"
 	"math/big"
@@ -10,52 +9,40 @@ import (
 	"time"
 )
 
-// MemberKey describes the key of a member's authority that some copy of the root has certified.
-type MemberKey struct {
-	ASN uint32 `json:"asn"`
+// RevokedMemberKey is the key of a member's authority that the federation has revoked.
+type RevokedMemberKey struct {
+	ASN uint32
 	// Digest is the SHA-256 of the SubjectPublicKeyInfo.
-	Digest []byte `json:"digest"`
-	// NotBefore is that of the key's first certificate.
-	NotBefore time.Time `json:"not_before,omitzero"`
+	Digest    []byte
+	RevokedAt time.Time
 }
 
-// MergeMemberKeys returns the sorted union of lists, with the earliest NotBefore of each key.
-func MergeMemberKeys(lists ...[]MemberKey) []MemberKey {
-	compareKeys := func(x, y MemberKey) int { return cmp.Or(cmp.Compare(x.ASN, y.ASN), bytes.Compare(x.Digest, y.Digest)) }
-	keys := slices.Concat(lists...)
-	slices.SortFunc(keys, func(x, y MemberKey) int { return cmp.Or(compareKeys(x, y), x.NotBefore.Compare(y.NotBefore)) })
-	return slices.CompactFunc(keys, func(x, y MemberKey) bool { return compareKeys(x, y) == 0 })
+// ComputeRequestKeyDigest returns the SHA-256 of the SubjectPublicKeyInfo of a certificate request.
+func ComputeRequestKeyDigest(requestPEM []byte) ([]byte, error) {
+	request, err := parseFirstBlock(requestPEM, requestBlock, x509.ParseCertificateRequest)
+	if err != nil {
+		return nil, err
+	}
+	digest := sha256.Sum256(request.RawSubjectPublicKeyInfo)
+	return digest[:], nil
 }
 
-// ListMemberKeys returns the recorded keys of members' authorities.
-func (a *Authority) ListMemberKeys() (keys []MemberKey) {
+// ListMemberKeys returns, by ASN, the digest of each recorded and unrevoked key of a member's authority.
+func (a *Authority) ListMemberKeys() map[uint32][][]byte {
+	keys := map[uint32][][]byte{}
 	for _, issued := range a.issued {
-		if key, isMember := issued.getMemberKey(); isMember {
-			keys = append(keys, key)
+		asn, isMember := issued.getMemberASN()
+		isListed := slices.ContainsFunc(keys[asn], func(digest []byte) bool { return bytes.Equal(digest, issued.KeyDigest) })
+		if isMember && issued.RevokedAt.IsZero() && !isListed {
+			keys[asn] = append(keys[asn], issued.KeyDigest)
 		}
 	}
-	return MergeMemberKeys(keys)
+	return keys
 }
 
-func (i issuedCertificate) getMemberKey() (key MemberKey, isMember bool) {
+func (i issuedCertificate) getMemberASN() (asn uint32, isMember bool) {
 	asn, err := parseHost(i.Holder)
-	return MemberKey{ASN: asn, Digest: i.KeyDigest, NotBefore: i.NotBefore}, err == nil && len(i.KeyDigest) == sha256.Size
-}
-
-// ImportMemberKeys records the keys that other copies of the root have certified.
-func (a *Authority) ImportMemberKeys(keys []MemberKey) {
-	for _, key := range keys {
-		holder := formatHost(key.ASN)
-		isSameKey := func(issued issuedCertificate) bool {
-			return issued.Holder == holder && bytes.Equal(issued.KeyDigest, key.Digest)
-		}
-		if !slices.ContainsFunc(a.issued, isSameKey) {
-			a.issued = append(a.issued, issuedCertificate{
-				Holder: holder, Serial: computeKeySerial(holder, key.Digest).Bytes(), KeyDigest: key.Digest, NotBefore: key.NotBefore,
-			})
-		}
-	}
-	a.markRevokedRecords(collectRevocationTimes(a.parseOwnBundle().lists...))
+	return asn, err == nil && len(i.KeyDigest) == sha256.Size
 }
 
 // computeKeySerial returns the serial number of the CRL entry that revokes a key of the member holder.
@@ -77,19 +64,18 @@ func (r revocationTimes) hasKeyDigest(holder string, keyDigest []byte) bool {
 	return !r[computeKeySerial(holder, keyDigest).String()].IsZero()
 }
 
-// GetMemberRevocationTime returns the latest NotBefore that RevokeMember covers for asn, or the zero time.
-func (a *Authority) GetMemberRevocationTime(asn uint32) time.Time {
-	return collectRevocationTimes(a.parseOwnBundle().lists...).getSubjectTime(formatHost(asn))
-}
-
-// HasMemberRevocation reports whether update, a result of MergeTrustUpdates, revokes the authorities of asn up to
-// issuedUntil. The CRL of a replaced root does not count, since nodes that have only its successor ignore it.
-func HasMemberRevocation(update []byte, asn uint32, issuedUntil time.Time) bool {
+// HasMemberRevocation reports whether update, a result of MergeTrustUpdates, revokes each of keyDigests, or without any the
+// authorities of asn by their time. The CRL of a replaced root does not count, since nodes that have only its successor ignore it.
+func HasMemberRevocation(update []byte, asn uint32, keyDigests ...[]byte) bool {
 	published, _ := parseBundle(update) // A block that does not parse revokes nothing.
 	lists := slices.DeleteFunc(published.lists, func(list *x509.RevocationList) bool {
 		return slices.ContainsFunc(published.certificates, func(succession *x509.Certificate) bool {
 			return bytes.Equal(succession.AuthorityKeyId, list.AuthorityKeyId)
 		})
 	})
-	return !collectRevocationTimes(lists...).getSubjectTime(formatHost(asn)).Before(issuedUntil)
+	times, holder := collectRevocationTimes(lists...), formatHost(asn)
+	if len(keyDigests) == 0 {
+		return !times.getSubjectTime(holder).IsZero()
+	}
+	return !slices.ContainsFunc(keyDigests, func(digest []byte) bool { return !times.hasKeyDigest(holder, digest) })
 }

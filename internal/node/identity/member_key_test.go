@@ -21,10 +21,10 @@ func TestRevokedMemberKeyStaysRevokedWhenOutdatedRootCertifiesIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		root, member := createAuthorities()
 		node := issueRouter(root)
-		revoking, outdated, standby := copyAuthority(t, root), copyAuthority(t, root), copyAuthority(t, root)
+		outdated, standby := copyAuthority(t, root), copyAuthority(t, root)
 		renewAuthority(t, root, member)
+		revoking := copyAuthority(t, root)
 		request := testutil.Must(member.CreateRequest())
-		revoking.ImportMemberKeys(root.ListMemberKeys())
 		isKnown, isRevoked := revoking.LookUpRequestKey(request)
 		require.True(t, isKnown)
 		require.False(t, isRevoked)
@@ -76,8 +76,9 @@ func TestRootRecordsAMemberThatItCreatesSoThatItCanBeRenewed(t *testing.T) {
 func TestNewRootRepeatsTheRevocationsOfThePreviousOne(t *testing.T) {
 	root := testutil.Must(NewRoot())
 	testutil.Must(root.CreateMember(64500))
+	keys := root.ListMemberKeys()[64500]
 	require.NoError(t, root.RevokeMember(64500))
-	issuedUntil := root.GetMemberRevocationTime(64500)
 	require.NoError(t, root.ReplaceRoot())
-	require.True(t, HasMemberRevocation(root.ExportTrustUpdate(), 64500, issuedUntil))
+	require.True(t, HasMemberRevocation(root.ExportTrustUpdate(), 64500))
+	require.True(t, HasMemberRevocation(root.ExportTrustUpdate(), 64500, keys...))
 }

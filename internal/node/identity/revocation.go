@@ -120,13 +120,6 @@ func (a *Authority) HasMemberRecord(asn uint32) bool {
 	return slices.ContainsFunc(a.issued, func(issued issuedCertificate) bool { return issued.Holder == formatHost(asn) })
 }
 
-// HasUnrevokedMemberRecord reports whether a recorded authority of network asn is not revoked.
-func (a *Authority) HasUnrevokedMemberRecord(asn uint32) bool {
-	return slices.ContainsFunc(a.issued, func(issued issuedCertificate) bool {
-		return issued.Holder == formatHost(asn) && issued.RevokedAt.IsZero()
-	})
-}
-
 // RevokeMember revokes every authority that has been certified for network asn until now, and all that they issued.
 func (a *Authority) RevokeMember(asn uint32) error { return a.revokeSubject(formatHost(asn)) }
 
@@ -188,7 +181,7 @@ func (a *Authority) signRevocationList() error {
 			return err
 		}
 		addEntry(entry)
-		if _, isMember := issued.getMemberKey(); isMember {
+		if _, isMember := issued.getMemberASN(); isMember {
 			addEntry(x509.RevocationListEntry{SerialNumber: computeKeySerial(issued.Holder, issued.KeyDigest), RevocationTime: issued.RevokedAt})
 		}
 	}

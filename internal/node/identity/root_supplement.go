@@ -6,9 +6,8 @@ import (
 	"slices"
 )
 
-// ExportSupplement returns what a trust update needs from the root besides its ca_file. keys holds the members' keys that any
-// copy of the root has certified.
-func (a *Authority) ExportSupplement(keys []MemberKey) ([]byte, error) {
+// ExportSupplement returns what a trust update needs from the root besides its ca_file.
+func (a *Authority) ExportSupplement(keys []RevokedMemberKey) ([]byte, error) {
 	revocations, err := a.signMissingKeyRevocations(keys)
 	return slices.Concat(revocations, a.exportRenewedMembers()), err
 }
@@ -27,15 +26,13 @@ func (a *Authority) exportRenewedMembers() (blocks []byte) {
 	return blocks
 }
 
-// signMissingKeyRevocations returns a CRL for those of keys whose member was revoked by a copy of the root that did not know them, or nil.
-func (a *Authority) signMissingKeyRevocations(keys []MemberKey) ([]byte, error) {
+// signMissingKeyRevocations returns a CRL for those of keys that the ca_file lacks, or nil. Each host signs the same entries.
+func (a *Authority) signMissingKeyRevocations(keys []RevokedMemberKey) ([]byte, error) {
 	times := collectRevocationTimes(a.parseOwnBundle().lists...)
 	var entries []x509.RevocationListEntry
 	for _, key := range keys {
-		holder := formatHost(key.ASN)
-		revokedAt := times.getSubjectTime(holder)
-		if !key.NotBefore.IsZero() && !revokedAt.Before(key.NotBefore) && !times.hasKeyDigest(holder, key.Digest) {
-			entries = append(entries, x509.RevocationListEntry{SerialNumber: computeKeySerial(holder, key.Digest), RevocationTime: revokedAt})
+		if holder := formatHost(key.ASN); !times.hasKeyDigest(holder, key.Digest) {
+			entries = append(entries, x509.RevocationListEntry{SerialNumber: computeKeySerial(holder, key.Digest), RevocationTime: key.RevokedAt})
 		}
 	}
 	if len(entries) == 0 {

@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,7 +38,7 @@ func TestSupplementRevokesKeyThatTheRevokingRootDidNotKnow(t *testing.T) {
 	require.NoError(t, standby.RevokeMember(64500))
 	enrolledAgain := testutil.Must(standby.CreateMember(64500))
 	node := issueRouter(root)
-	supplement := testutil.Must(standby.ExportSupplement(MergeMemberKeys(root.ListMemberKeys(), standby.ListMemberKeys())))
+	supplement := testutil.Must(standby.ExportSupplement([]RevokedMemberKey{{64500, root.ListMemberKeys()[64500][0], time.Now()}}))
 	require.NoError(t, node.ApplyTrustUpdate(slices.Concat(standby.RootPEM(), supplement)))
 
 	renewAuthority(t, outdated, member)

@@ -161,8 +161,12 @@ func (a *Authority) ListPreviousRootHolders(clients []FederationClient, memberAS
 	addCertificate := func(holder string, issuerKeyID []byte) {
 		isRenewed[holder] = isRenewed[holder] || bytes.Equal(issuerKeyID, a.certificate.SubjectKeyId)
 	}
+	revocations := collectRevocationTimes(a.parseOwnBundle().lists...)
 	for _, client := range clients {
-		addCertificate(client.Identity.String(), client.IssuerKeyID)
+		holder := client.Identity.String()
+		if client.IssuedAt.IsZero() || client.IssuedAt.After(revocations.getSubjectTime(holder)) && client.ExpiresAt.After(time.Now()) {
+			addCertificate(holder, client.IssuerKeyID)
+		}
 	}
 	for _, issued := range a.issued {
 		if issued.RevokedAt.IsZero() && (issued.NotAfter.IsZero() || issued.NotAfter.After(time.Now())) {

@@ -38,10 +38,10 @@ lacks_output overlaps probe_prefix 192.0.2.0/24
 
 func TestInvalidMemberFileBlocksOnlyThatMembersEnrolment(t *testing.T) {
 	startOfflineFederation(t).Run(`
-truncate --size 300 federation/members/as64500.pem
+truncate --size 300 federation/members/as64500-*.request
 pathseal member request as64501 --asn 64501 --output other-request.json
 pathseal federation certify federation other-request.json --asn 64501 --prefix 203.0.113.0/24 --output other.json
-has_output as64500.pem certify_member --prefix 192.0.2.0/24
+has_output 'as64500-.*request' certify_member --prefix 192.0.2.0/24
 has_exit_code 2 certify_member --prefix 192.0.2.0/24
 `)
 }
@@ -73,14 +73,15 @@ mkdir federation/certified
 write_config() { printf '%s\n' 'trust_anchor = true' 'key_file = "rpki-key.pem"' "$@" > federation/ca.toml; }
 write_config 'members_directory = "certified"' 'log_levle = "debug"' '[tls]' 'unknown = 1'
 certify_member
-test -f federation/certified/as64500.pem
+test -f federation/certified/as64500-*.request
 for line in 'members_directroy = "certified"' 'members_directory = "certified'; do
   write_config "$line"
   has_exit_code 2 certify_member --replace
   has_output 'cannot determine members_directory: .*ca.toml' certify_member --replace
 done
 has_output 'warning: cannot determine members_directory' pathseal federation revoke federation --asn 64500 --wait 1ms
-test -f federation/members/as64500.revoking
+rm federation/ca.toml
+has_output pending pathseal federation members federation
 `)
 }
 

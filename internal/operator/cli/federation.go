@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/ca"
-	"pathseal.example/pathseal/internal/ca/anchor"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/enrolment"
@@ -48,7 +48,7 @@ func addOutputFlag(command *cobra.Command, path *string, description string) {
 func newFederationCommand() *cobra.Command {
 	return newGroupCommand("federation", "Found a federation and manage its members",
 		newFederationInitCommand(), newFederationCertifyCommand(), newFederationRevokeCommand(), newReplaceTLSRootCommand(),
-		newFederationResponseCommand("renew", "Renew a member's certificates for the same resources", (*enrolment.Federation).RenewMember),
+		newFederationRenewCommand(),
 		newFederationOriginsCommand(), newFederationEndOriginsCommand(),
 		newFederationSubcommand("members DIR", "List the members' certificates", 1, listMembers))
 }
@@ -82,24 +82,28 @@ func newFederationSubcommand(
 ) *cobra.Command {
 	return &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(argumentCount),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			federation, err := enrolment.OpenFederation(arguments[0])
+			federation, err := enrolment.OpenFederation(command.Context(), arguments[0])
 			if err != nil {
 				return err
 			}
+			defer federation.Close()
 			return run(command, federation, arguments)
 		}}
 }
 
 // newFederationResponseCommand returns a command that answers a member's request.
 func newFederationResponseCommand(
-	name, summary string, answer func(federation *enrolment.Federation, requestPath, responsePath string, asn uint32) error,
+	name, summary string, answer func(*cobra.Command, *enrolment.Federation, enrolment.Exchange) error,
 ) *cobra.Command {
 	var asn uint32
 	var responsePath string
 	command := newFederationSubcommand(name+" DIR REQUEST_FILE --asn ASN --output FILE", summary, 2,
 		func(command *cobra.Command, federation *enrolment.Federation, arguments []string) error {
-			if err := answer(federation, arguments[1], responsePath, asn); err != nil {
+			if err := answer(command, federation, enrolment.Exchange{ASN: asn, RequestPath: arguments[1], ResponsePath: responsePath}); err != nil {
 				return err
+			}
+			if cause := federation.GetConnectError(); cause != nil {
+				printWarnings(command, fmt.Sprintf("the change is queued until a trust anchor on %s commits it: %v", arguments[0], cause))
 			}
 			return printWrittenFiles(command, responsePath)
 		})
@@ -108,44 +112,39 @@ func newFederationResponseCommand(
 	return command
 }
 
+func newFederationRenewCommand() *cobra.Command {
+	return newFederationResponseCommand("renew", "Renew a member's certificates for the same resources",
+		func(command *cobra.Command, federation *enrolment.Federation, exchange enrolment.Exchange) error {
+			return federation.RenewMember(command.Context(), exchange)
+		})
+}
+
 func newFederationCertifyCommand() *cobra.Command {
 	var prefixTexts []string
 	var prefixPath string
 	var replace bool
 	var asnTexts []string
-	var command *cobra.Command
-	command = newFederationResponseCommand("certify", "Admit a member with its AS numbers and prefixes",
-		func(federation *enrolment.Federation, requestPath, responsePath string, asn uint32) error {
+	command := newFederationResponseCommand("certify", "Admit a member with its AS numbers and prefixes",
+		func(command *cobra.Command, federation *enrolment.Federation, exchange enrolment.Exchange) error {
 			prefixes, prefixErr := collectPrefixes(prefixTexts, prefixPath)
 			additionalASNs, asnErr := parseAdditionalASNs(asnTexts)
-			if err := errors.Join(prefixErr, asnErr); err != nil {
+			member, memberErr := federation.GetMember(exchange.ASN)
+			if err := errors.Join(prefixErr, asnErr, memberErr); err != nil {
 				return err
 			}
-			kept := anchor.KeptLists{
-				Prefixes: replace && !command.Flags().Changed("prefix") && prefixPath == "",
-				ASNs:     replace && !command.Flags().Changed("additional-asn"),
+			change := enrolment.ResourceChange{Prefixes: &prefixes, AdditionalASNs: &additionalASNs, MayReplace: replace}
+			if replace && !command.Flags().Changed("prefix") && prefixPath == "" {
+				change.Prefixes, prefixes = nil, member.Enrolment.Prefixes.Value
 			}
-			isMember, err := federation.IsMember(asn)
-			if err != nil {
-				return err
-			}
-			if isMember && replace {
-				heldPrefixes, heldASNs := federation.GetResources(asn)
-				if kept.Prefixes {
-					prefixes = heldPrefixes
-				}
-				if kept.ASNs && len(heldASNs) > 0 {
-					additionalASNs = heldASNs
-					command.PrintErrf("AS%d keeps its additional ASNs %v; --additional-asn \"\" removes them.\n", asn, heldASNs)
+			if replace && !command.Flags().Changed("additional-asn") {
+				change.AdditionalASNs = nil
+				additionalASNs = slices.DeleteFunc(slices.Clone(member.Enrolment.ASNs.Value), func(held uint32) bool { return held == exchange.ASN })
+				if len(additionalASNs) > 0 {
+					command.PrintErrf("AS%d keeps its additional ASNs %v; --additional-asn \"\" removes them.\n", exchange.ASN, additionalASNs)
 				}
 			}
-			warnings := federation.ReviewResources(asn, prefixes, additionalASNs)
-			if isMember && !replace {
-				err = federation.RepeatCertification(requestPath, responsePath, asn, prefixes, additionalASNs)
-			} else {
-				err = federation.ReplaceMember(requestPath, responsePath, asn, prefixes, additionalASNs, kept)
-			}
-			if err != nil {
+			warnings := federation.ReviewResources(exchange.ASN, prefixes, additionalASNs)
+			if err := federation.CertifyMember(command.Context(), exchange, change); err != nil {
 				return err
 			}
 			printWarnings(command, warnings...)
@@ -202,7 +201,7 @@ func newFederationRevokeCommand() *cobra.Command {
 		Use: "revoke DIR --asn ASN", Short: "Permanently revoke a member's CA, router keys and TLS credentials", Args: cobra.ExactArgs(1),
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		federation, err := enrolment.OpenFederation(arguments[0])
+		federation, err := enrolment.OpenFederation(command.Context(), arguments[0])
 		// An invalid file must not stop a revocation, whose confirmation shows whether the trust anchor has read it.
 		if errors.Is(err, enrolment.ErrUnknownMembersDirectory) {
 			printWarnings(command, fmt.Sprintf("%v; if it is not %s, correct the file and repeat the command",
@@ -210,6 +209,7 @@ func newFederationRevokeCommand() *cobra.Command {
 		} else if err != nil {
 			return err
 		}
+		defer federation.Close()
 		if err := printRevocationImpact(command, federation, asn, isDryRun); err != nil || isDryRun {
 			return err
 		}
@@ -220,11 +220,13 @@ func newFederationRevokeCommand() *cobra.Command {
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)
 		defer cancel()
 		if !federation.WaitForRevocation(ctx, asn) {
-			return fmt.Errorf("the revocation of AS%d is recorded but not confirmed after %s: "+
-				"it takes effect once the trust anchor on %s is active and reaches the repository; "+
-				"if that is a standby, repeat the command on the active host; "+
-				"if the TLS root has been replaced, copy the current %s there and repeat the command",
-				asn, min(timeout, time.Since(startedAt).Round(time.Millisecond)), arguments[0], identity.AuthorityFileName)
+			status := "committed, and is published once a trust anchor is active; if the TLS root has been replaced, " +
+				"that needs the current " + identity.AuthorityFileName
+			if cause := federation.GetConnectError(); cause != nil {
+				status = fmt.Sprintf("queued until a trust anchor on %s commits it: %v", arguments[0], cause)
+			}
+			return fmt.Errorf("the revocation of AS%d is not confirmed after %s: it is %s",
+				asn, min(timeout, time.Since(startedAt).Round(time.Millisecond)), status)
 		}
 		return printMessage(command,
 			"Revoked AS%d. The repository has acknowledged the revocation of its certificates and TLS credentials.", asn)
@@ -263,7 +265,10 @@ func newReplaceTLSRootCommand() *cobra.Command {
 }
 
 func listMembers(command *cobra.Command, federation *enrolment.Federation, _ []string) error {
-	members, err := federation.ListMembers()
+	if cause := federation.GetConnectError(); cause != nil {
+		printWarnings(command, fmt.Sprintf("this is the directory's copy of the members, which may be outdated: %v", cause))
+	}
+	members, err := federation.ListMembers(command.Context())
 	return printRows(command, members, err, func(output *textOutput) {
 		output.addRow("ASN", "CA KEY", "EXPIRES", "REVOKED", "HELD ASNS")
 		for _, member := range members {

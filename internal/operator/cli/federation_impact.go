@@ -13,14 +13,14 @@ import (
 // printRevocationImpact prints the impact as the result of a dry run, and otherwise as progress.
 // It fails only a dry run, since a revocation also covers a member whose certificate the directory lacks.
 func printRevocationImpact(command *cobra.Command, federation *enrolment.Federation, asn uint32, isDryRun bool) error {
-	isMember, err := federation.IsMember(asn)
-	switch {
+	member, err := federation.GetMember(asn)
+	switch isMember := member.IsCertified(); {
 	case !isMember && !isDryRun:
 		return nil
 	case err != nil:
 		return err
 	case !isMember:
-		return config.InputErrorf("AS%d has no current certificate in this directory", asn)
+		return config.InputErrorf("AS%d has no current certificate", asn)
 	}
 	impact := federation.DescribeRevocation(command.Context(), asn)
 	text := strings.Join(describeRevocationImpact(impact), "\n")

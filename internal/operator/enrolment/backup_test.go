@@ -47,7 +47,7 @@ func TestBackupsOfTheFirstReleaseRestore(t *testing.T) {
 		require.NoError(t, ca.CheckConfig(configPath))
 		require.NoError(t, getError(identity.LoadAuthority(filepath.Dir(configPath))))
 	}
-	members := testutil.Must(testutil.Must(OpenFederation(filepath.Join(directory, "anchor"))).ListMembers())
+	members := testutil.Must(testutil.Must(OpenFederation(t.Context(), filepath.Join(directory, "anchor"))).ListMembers(t.Context()))
 	require.Len(t, members, 1)
 	require.EqualValues(t, 64500, members[0].ASN)
 }
@@ -57,11 +57,11 @@ func TestRestoredFederationKeepsTheOldTLSRootForAMemberThatItsBackupLacks(t *tes
 	const authorityPath = "federation/" + identity.AuthorityFileName
 	backup := testutil.Must(os.ReadFile(authorityPath))
 	require.NoError(t, WriteRequest("later", "later.json", 64501))
-	require.NoError(t, federation.CertifyMember("later.json", "later-response.json", 64501, nil))
+	require.NoError(t, certifyMember(t, federation, 64501, "later.json", "later-response.json"))
 	require.NoError(t, os.WriteFile(authorityPath, backup, 0o600))
 
 	require.Equal(t, []string{"as64500", "as64501"}, testutil.Must(federation.ReplaceTLSRoot(t.Context())))
-	require.NoError(t, federation.RenewMember("request.json", "response.json", 64500))
+	require.NoError(t, federation.RenewMember(t.Context(), Exchange{64500, "request.json", "response.json"}))
 	require.ErrorContains(t, federation.RetireTLSRoot(t.Context()), "first: as64501")
 	require.NoError(t, federation.RevokeMember(t.Context(), 64501))
 	require.NoError(t, federation.RetireTLSRoot(t.Context()))

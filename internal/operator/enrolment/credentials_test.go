@@ -25,8 +25,8 @@ func TestOutdatedAuthorityIssuesNothingUnderARetiredRoot(t *testing.T) {
 	for name, err := range map[string]error{
 		"federation's leaf": getError(IssueCredentials("federation", "repo1", identity.RoleRepo, "repo1", nil)),
 		"member's leaf":     getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)),
-		"certification":     federation.CertifyMember("later.json", "new.json", 64501, nil),
-		"renewal":           federation.RenewMember("request.json", "new.json", 64500),
+		"certification":     certifyMember(t, federation, 64501, "later.json", "new.json"),
+		"renewal":           federation.RenewMember(t.Context(), Exchange{64500, "request.json", "new.json"}),
 		"installation":      InstallResponse("member", "response.json"),
 	} {
 		require.ErrorContains(t, err, "is retired", name)
@@ -34,7 +34,7 @@ func TestOutdatedAuthorityIssuesNothingUnderARetiredRoot(t *testing.T) {
 	require.Equal(t, expected, readTree(t, "."))
 
 	require.NoError(t, current.Save("federation"))
-	require.NoError(t, federation.RenewMember("request.json", "response.json", 64500))
+	require.NoError(t, federation.RenewMember(t.Context(), Exchange{64500, "request.json", "response.json"}))
 	require.NoError(t, InstallResponse("member", "response.json"))
 	require.NoError(t, getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)))
 }
@@ -45,7 +45,7 @@ func TestRenewedCredentialsAreInUseWhenTheTLSRootIsRetired(t *testing.T) {
 		testutil.Must(IssueCredentials("federation", "node", identity.RoleCA, "ca", nil))
 		node := testutil.Must(identity.Load(identity.NewFiles("node")))
 		testutil.Must(federation.ReplaceTLSRoot(t.Context()))
-		require.NoError(t, federation.RenewMember("request.json", "response.json", 64500))
+		require.NoError(t, federation.RenewMember(t.Context(), Exchange{64500, "request.json", "response.json"}))
 		previousCertificate := node.GetCertificate()
 		testutil.Must(IssueCredentials("federation", "node", identity.RoleCA, "ca", nil))
 		require.NoError(t, federation.RetireTLSRoot(t.Context()))
@@ -62,7 +62,7 @@ func TestInterruptedTLSRootRetirementCanBeRepeated(t *testing.T) {
 		}
 		for range 2 {
 			testutil.Must(federation.ReplaceTLSRoot(t.Context()))
-			require.NoError(t, federation.RenewMember("request.json", "response.json", 64500))
+			require.NoError(t, federation.RenewMember(t.Context(), Exchange{64500, "request.json", "response.json"}))
 			previous := testutil.Must(os.ReadFile(path))
 			require.NoError(t, federation.RetireTLSRoot(t.Context()))
 			expected := readCertificates()

@@ -27,15 +27,19 @@ tls = { ca_file = "tls/ca.pem", cert_file = "tls/cert.pem", key_file = "tls/key.
 
 func getError[T any](_ T, err error) error { return err }
 
+func certifyMember(t *testing.T, federation *Federation, asn uint32, requestPath, responsePath string) error {
+	return federation.CertifyMember(t.Context(), Exchange{asn, requestPath, responsePath}, ResourceChange{MayReplace: true})
+}
+
 // enrolMember creates "federation" and its member "member" in a new working directory.
 func enrolMember(t *testing.T) *Federation {
 	t.Chdir(t.TempDir())
 	require.NoError(t,
 		errors.Join(CreateFederation("federation", []string{"127.0.0.1:8443"}), WriteRequest("member", "request.json", 64500)))
-	federation, err := OpenFederation("federation")
+	federation, err := OpenFederation(t.Context(), "federation")
 	require.NoError(t, err)
 	require.NoError(t,
-		errors.Join(federation.CertifyMember("request.json", "response.json", 64500, nil), InstallResponse("member", "response.json"),
+		errors.Join(certifyMember(t, federation, 64500, "request.json", "response.json"), InstallResponse("member", "response.json"),
 			getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)),
 			os.WriteFile("member/ca.toml", []byte(caConfigText), 0o600)))
 	return federation
@@ -61,10 +65,10 @@ func TestBadInputChangesNoFile(t *testing.T) {
 		"address with a path":    CreateFederation("new", []string{"repo.example/rrdp"}),
 		"request in federation":  WriteRequest("federation", "new.json", 64500),
 		"request replaces a key": WriteRequest("member", "member/rpki-key.pem", 64500),
-		"mistyped ASN":           federation.CertifyMember("request.json", "new.json", 64501, nil),
-		"response as request":    federation.CertifyMember("response.json", "new.json", 64500, nil),
-		"missing directory":      federation.CertifyMember("request.json", "none/new.json", 64500, nil),
-		"renewal of another key": federation.RenewMember("other.json", "new.json", 64500),
+		"mistyped ASN":           certifyMember(t, federation, 64501, "request.json", "new.json"),
+		"response as request":    certifyMember(t, federation, 64500, "response.json", "new.json"),
+		"missing directory":      certifyMember(t, federation, 64500, "request.json", "none/new.json"),
+		"renewal of another key": federation.RenewMember(t.Context(), Exchange{64500, "other.json", "new.json"}),
 		"unknown member":         federation.RevokeMember(t.Context(), 64501),
 		"response of other keys": InstallResponse("other", "response.json"),
 		"unknown role":           getError(RevokeCredentials(t.Context(), "member", "ruoter", "r1")),

@@ -1,18 +1,16 @@
 package enrolment
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
+	"pathseal.example/pathseal/internal/authority/federation"
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/anchor"
@@ -20,7 +18,7 @@ import (
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
-	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // CreateFederation creates the trust anchor and the TLS root in directory.
@@ -65,169 +63,48 @@ func HasIPOrPort(address string) bool {
 	return err == nil || address == "localhost" || strings.Contains(address, ":")
 }
 
-// Federation is the authority directory of a federation.
+// Federation is the authority directory of a federation. Close releases it.
 type Federation struct {
 	directory string
 	anchor    *anchor.TrustAnchor
+	// repository is nil until it is needed, or if its addresses are unknown.
+	repository *publication.Client
+	// connectError says why the commands use the directory's copy of the state instead of the log.
+	connectError error
 }
 
-// OpenFederation opens a directory that CreateFederation made.
+// OpenFederation opens a directory that CreateFederation made, and reads the federation's log if the repository answers.
 // With ErrUnknownMembersDirectory, the result is valid and uses the default members directory.
-func OpenFederation(directory string) (*Federation, error) {
+func OpenFederation(ctx context.Context, directory string) (*Federation, error) {
 	membersDirectory, configErr := FindMembersDirectory(directory)
 	trustAnchor, err := anchor.LoadTrustAnchor(filepath.Join(directory, ca.KeyFileName),
 		filepath.Join(directory, ca.CertificateFileName), membersDirectory)
-	return &Federation{directory: directory, anchor: trustAnchor}, cmp.Or(err, configErr)
-}
-
-// updateRoot is updateAuthority for a root that also knows the members' keys that other hosts have certified.
-func (f *Federation) updateRoot(ctx context.Context, update func(*identity.Authority) error) error {
-	return updateAuthority(ctx, f.directory, func(root *identity.Authority) error {
-		keys, _ := f.anchor.ListMemberTLSKeys() // An unreadable file must not stop a revocation. The trust anchor replaces it.
-		root.ImportMemberKeys(keys)
-		return update(root)
-	})
+	if err != nil {
+		return nil, err
+	}
+	f := &Federation{directory: directory, anchor: trustAnchor}
+	f.connectToLog(ctx)
+	return f, configErr
 }
 
 // ListMembers returns the current and the revoked member certificates.
-func (f *Federation) ListMembers() ([]api.Member, error) { return f.anchor.ListMembers() }
-
-// IsMember reports whether asn has an unrevoked certificate. Only that member's file can cause an error.
-func (f *Federation) IsMember(asn uint32) (bool, error) {
-	members, _ := f.ListMembers() // The trust anchor raises an alarm for an unreadable file.
-	if slices.ContainsFunc(members, func(member api.Member) bool { return member.ASN == asn && isUnrevoked(member) }) {
-		return true, nil
-	}
-	return false, f.anchor.CheckMemberFile(asn)
-}
-
-func isUnrevoked(member api.Member) bool { return !member.Revoked && !member.RevocationPending }
-
-// GetResources returns the resources in the certificate of a current member.
-func (f *Federation) GetResources(asn uint32) (prefixes []netip.Prefix, additionalASNs []uint32) {
-	members, _ := f.anchor.ListResources() // IsMember reports an invalid file of asn.
-	return members[asn].SubtractAddresses(rpki.Resources{}),
-		slices.DeleteFunc(members[asn].ListASNs(anchor.MaxMemberASNCount), func(held uint32) bool { return held == asn })
-}
-
-// CertifyMember answers the request of network asn with certificates for asn, prefixes and additionalASNs.
-func (f *Federation) CertifyMember(requestPath, responsePath string, asn uint32, prefixes []netip.Prefix, additionalASNs ...uint32) error {
-	return f.ReplaceMember(requestPath, responsePath, asn, prefixes, additionalASNs, anchor.KeptLists{})
-}
-
-// ReplaceMember is CertifyMember for a caller that has copied the lists in kept from GetResources. A revoked member keeps none.
-func (f *Federation) ReplaceMember(
-	requestPath, responsePath string, asn uint32, prefixes []netip.Prefix, additionalASNs []uint32, kept anchor.KeptLists,
-) error {
-	members, _ := f.ListMembers() // The trust anchor raises an alarm for an unreadable file.
-	members = slices.DeleteFunc(members, func(member api.Member) bool { return member.ASN != asn })
-	if (len(members) > 0 || f.anchor.IsRevocationPending(asn)) && !slices.ContainsFunc(members, isUnrevoked) {
-		kept = anchor.KeptLists{}
-	}
-	return f.answerRequest(requestPath, responsePath, asn, func(requestPEM []byte, _, _ bool) ([]byte, error) {
-		return f.anchor.ReplaceMember(requestPEM, asn, prefixes, additionalASNs, kept)
-	})
-}
-
-// RenewMember is CertifyMember for the RPKI key and the prefixes that asn already has.
-func (f *Federation) RenewMember(requestPath, responsePath string, asn uint32) error {
-	return f.answerRequest(requestPath, responsePath, asn, func(requestPEM []byte, isKnownTLSKey, _ bool) ([]byte, error) {
-		if !isKnownTLSKey {
-			return nil, config.InputErrorf("%s has other keys than AS%d enrolled with, so it is not a renewal; "+
-				"a restored or standby trust anchor learns of later enrolments once it is active", requestPath, asn)
-		}
-		return f.anchor.RenewMember(requestPEM, asn)
-	})
-}
-
-// RepeatCertification is CertifyMember for a current member, whose response a failed call may not have written.
-// It refuses other keys and resources than those that asn has.
-func (f *Federation) RepeatCertification(
-	requestPath, responsePath string, asn uint32, prefixes []netip.Prefix, additionalASNs []uint32,
-) error {
-	refusal := config.InputErrorf("AS%d is already a member: use 'federation renew', or --replace to change its key or prefixes", asn)
-	requested := rpki.NewResources(append([]uint32{asn}, additionalASNs...), prefixes)
-	return f.answerRequest(requestPath, responsePath, asn, func(requestPEM []byte, isKnownTLSKey, hasTLSRecord bool) ([]byte, error) {
-		members, _ := f.anchor.ListResources() // IsMember reports an invalid file of asn.
-		if hasTLSRecord && !isKnownTLSKey || !requested.Equal(members[asn]) {
-			return nil, refusal
-		}
-		certificatePEM, err := f.anchor.RenewMember(requestPEM, asn)
-		if _, isInputError := errors.AsType[*config.InputError](err); isInputError {
-			return nil, refusal
-		}
-		return certificatePEM, err
-	})
-}
-
-func (f *Federation) answerRequest(
-	requestPath, responsePath string, asn uint32, issueRPKI func(requestPEM []byte, isKnownTLSKey, hasTLSRecord bool) ([]byte, error),
-) error {
-	request, err := readDocument(requestPath, requestType, asn)
-	if err != nil {
-		return err
-	}
-	if err := checkOutputPath(responsePath, responseType, asn); err != nil {
-		return err
-	}
-	tal, err := config.ReadText(filepath.Join(f.directory, ca.TALFileName), ca.MaxPEMBytes)
-	if err != nil {
-		return err
-	}
-	response := document{Type: responseType, ASN: asn, TAL: string(tal)}
-	err = f.updateRoot(context.Background(), func(root *identity.Authority) error {
-		if err := visitTrustFiles(f.directory, root.CheckRootNotRetired); err != nil {
-			return err
-		}
-		tlsPEM, err := root.SignMember([]byte(request.TLS), asn)
-		if err != nil {
-			return config.NewFileError(requestPath, err)
-		}
-		isKnown, isRevoked := root.LookUpRequestKey([]byte(request.TLS))
-		if isRevoked {
-			return config.InputErrorf("%s has revoked keys: AS%d must enrol from a new directory", requestPath, asn)
-		}
-		rpkiPEM, err := issueRPKI([]byte(request.RPKI), isKnown, root.HasUnrevokedMemberRecord(asn))
-		if err != nil {
-			return err
-		}
-		response.RPKI, response.TLS, response.TLSRoot = string(rpkiPEM), string(tlsPEM), string(root.RootPEM())
-		return root.RecordCertificate(tlsPEM)
-	})
-	if err != nil {
-		return err
-	}
-	return writeDocument(responsePath, response)
-}
-
-// RevokeMember records the revocation of every RPKI certificate and TLS authority of network asn,
-// which the running trust anchor publishes. Repeating it completes an interrupted call.
-func (f *Federation) RevokeMember(ctx context.Context, asn uint32) error {
-	return f.updateRoot(ctx, func(root *identity.Authority) error {
-		members, err := f.ListMembers()
-		if !root.HasMemberRecord(asn) && !slices.ContainsFunc(members, func(member api.Member) bool { return member.ASN == asn }) {
-			return errors.Join(config.InputErrorf("AS%d is not a member; a restored trust anchor learns of later members once it runs",
-				asn), err)
-		}
-		// The daemon confirms the TLS revocation that it finds together with the RPKI one, so that is saved first.
-		if err := root.RevokeMember(asn); err != nil {
-			return err
-		}
-		if err := saveAuthority(f.directory, root); err != nil {
-			return err
-		}
-		return f.anchor.RevokeMember(asn, root.GetMemberRevocationTime(asn))
-	})
-}
-
-// WaitForRevocation reports whether the repository acknowledges a call of RevokeMember before ctx ends.
-func (f *Federation) WaitForRevocation(ctx context.Context, asn uint32) bool {
-	for f.anchor.IsRevocationPending(asn) {
-		if !clock.Sleep(ctx, 50*time.Millisecond) {
-			return false
+func (f *Federation) ListMembers(ctx context.Context) ([]api.Member, error) {
+	projection, stateErr := f.anchor.ProjectState()
+	members, err := projection.ListMembers()
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	for index, member := range members {
+		if member.RevocationPending && f.connectError == nil && f.isRevocationPublished(ctx, member.ASN) {
+			members[index].Revoked, members[index].RevocationPending = true, false
 		}
 	}
-	return true
+	return members, errors.Join(stateErr, err)
+}
+
+// GetMember returns what the federation has decided or queued about asn. Only that member's files can cause an error.
+func (f *Federation) GetMember(asn uint32) (federation.Member, error) {
+	projection, err := f.anchor.ProjectState()
+	return projection.Members[asn], errors.Join(err, projection.CheckMemberFiles(asn))
 }
 
 // ReplaceTLSRoot makes a new TLS root issue all later certificates, unless a replacement is in progress.
@@ -269,6 +146,7 @@ func (f *Federation) RetireTLSRoot(ctx context.Context) error {
 }
 
 func (f *Federation) listPreviousRootHolders(root *identity.Authority, clients []identity.FederationClient) []string {
-	members, _ := f.anchor.ListResources() // The trust anchor raises an alarm for an unreadable file.
-	return root.ListPreviousRootHolders(clients, slices.Collect(maps.Keys(members))...)
+	projection, _ := f.anchor.ProjectState() // The trust anchor replaces an unreadable copy.
+	certifiedASNs := slices.DeleteFunc(projection.ListASNs(), func(asn uint32) bool { return !projection.Members[asn].IsCertified() })
+	return root.ListPreviousRootHolders(slices.Concat(clients, projection.Nodes), certifiedASNs...)
 }

@@ -18,6 +18,6 @@ func TestEnrolmentDocumentsOfTheFirstReleaseAreAccepted(t *testing.T) {
 		time.Sleep(time.Until(time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC))) // The response's certificates are valid then.
 		require.NoError(t, InstallResponse(applicant, applicant+"response.json"))
 		require.FileExists(t, applicant+ca.CertificateFileName)
-		require.NoError(t, enrolMember(t).CertifyMember(applicant+"request.json", "applicant.json", 64510, nil))
+		require.NoError(t, certifyMember(t, enrolMember(t), 64510, applicant+"request.json", "applicant.json"))
 	})
 }

@@ -2,21 +2,14 @@ package enrolment
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"net/netip"
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/ca/anchor"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
-	"pathseal.example/pathseal/internal/node/identity"
-	"pathseal.example/pathseal/internal/rpki"
-	"pathseal.example/pathseal/internal/rpki/publication"
 )
-
-// impactTimeout is the longest that an unreachable repository delays the recording of a revocation.
-const impactTimeout = 3 * time.Second
 
 // RevocationImpact is what the revocation of one member affects.
 type RevocationImpact struct {
@@ -32,10 +25,8 @@ type RevocationImpact struct {
 
 // DescribeRevocation returns what RevokeMember would affect. It changes nothing.
 func (f *Federation) DescribeRevocation(ctx context.Context, asn uint32) RevocationImpact {
-	resources, _ := f.anchor.ListResources() // The trust anchor raises an alarm for an unreadable file.
-	impact := RevocationImpact{
-		ASN: asn, ASNs: resources[asn].ListASNs(anchor.MaxMemberASNCount), Prefixes: resources[asn].SubtractAddresses(rpki.Resources{}),
-	}
+	member, _ := f.GetMember(asn) // The trust anchor raises an alarm for an unreadable file.
+	impact := RevocationImpact{ASN: asn, ASNs: member.Enrolment.ASNs.Value, Prefixes: member.Enrolment.Prefixes.Value}
 	summary, err := f.readLedgerSummary(ctx, asn)
 	if err != nil {
 		impact.LedgerError = err.Error()
@@ -54,28 +45,11 @@ func (f *Federation) DescribeRevocation(ctx context.Context, asn uint32) Revocat
 	return impact
 }
 
-// prepareRepositoryAccess returns operator credentials that exist only in memory.
-func (f *Federation) prepareRepositoryAccess() (replicas []string, credentials *identity.Credentials, err error) {
-	replicas, err = f.anchor.ListReplicas()
-	if err != nil {
-		return nil, nil, fmt.Errorf("the trust anchor has not run on %s: %w", f.directory, err)
-	}
-	root, err := identity.LoadAuthority(f.directory)
-	if err != nil {
-		return nil, nil, err
-	}
-	credentials, err = root.IssueCredentials(identity.RoleOperator, "federation-command")
-	return replicas, credentials, err
-}
-
 func (f *Federation) readLedgerSummary(ctx context.Context, asn uint32) (ledger.Summary, error) {
-	replicas, credentials, err := f.prepareRepositoryAccess()
-	if err != nil {
-		return ledger.Summary{}, err
+	if f.repository == nil || errors.Is(f.connectError, context.DeadlineExceeded) { // The revocation must not wait a second time.
+		return ledger.Summary{}, f.connectError
 	}
-	client := publication.NewClient(credentials, replicas, impactTimeout)
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, impactTimeout)
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	return client.ReadLedgerSummary(ctx, ledger.SummaryQuery{Member: asn, From: time.Now()})
+	return f.repository.ReadLedgerSummary(ctx, ledger.SummaryQuery{Member: asn, From: time.Now()})
 }

@@ -56,15 +56,19 @@ func TestCertificationIsRepeatedOnlyForTheSameKeysAndResources(t *testing.T) {
 	request.TLS, other.TLS = other.TLS, request.TLS
 	require.NoError(t, writeDocument("other-tls-key.json", request))
 	require.NoError(t, writeDocument("other-rpki-key.json", other))
+	repeatCertification := func(requestPath string, prefixes []netip.Prefix, additionalASNs []uint32) error {
+		change := ResourceChange{Prefixes: &prefixes, AdditionalASNs: &additionalASNs}
+		return federation.CertifyMember(t.Context(), Exchange{64500, requestPath, "new.json"}, change)
+	}
 	for index, err := range []error{
-		federation.RepeatCertification("other.json", "new.json", 64500, nil, nil),
-		federation.RepeatCertification("other-tls-key.json", "new.json", 64500, nil, nil),
-		federation.RepeatCertification("other-rpki-key.json", "new.json", 64500, nil, nil),
-		federation.RepeatCertification("request.json", "new.json", 64500, nil, []uint32{64501}),
-		federation.RepeatCertification("request.json", "new.json", 64500, []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}, nil),
+		repeatCertification("other.json", nil, nil),
+		repeatCertification("other-tls-key.json", nil, nil),
+		repeatCertification("other-rpki-key.json", nil, nil),
+		repeatCertification("request.json", nil, []uint32{64501}),
+		repeatCertification("request.json", []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}, nil),
 	} {
 		require.ErrorContains(t, err, "already a member", index)
 	}
-	require.NoError(t, federation.RepeatCertification("request.json", "new.json", 64500, nil, nil))
+	require.NoError(t, repeatCertification("request.json", nil, nil))
 	require.NoError(t, InstallResponse("member", "new.json"))
 }

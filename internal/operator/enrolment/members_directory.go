@@ -13,19 +13,30 @@ import (
 // ErrUnknownMembersDirectory means that a federation's ca.toml is too damaged to name its members_directory.
 var ErrUnknownMembersDirectory = errors.New("cannot determine members_directory")
 
+// anchorSettings is the part of a federation's ca.toml that its commands use.
+type anchorSettings struct {
+	TrustAnchor      bool        `toml:"trust_anchor"`
+	KeyFile          config.Path `toml:"key_file"`
+	MembersDirectory config.Path `toml:"members_directory"`
+	Repository       []string    `toml:"repository"`
+}
+
+// loadAnchorSettings returns zero settings unless the ca.toml in directory configures that directory's trust anchor.
+func loadAnchorSettings(directory string) (settings anchorSettings) {
+	if config.LoadSubset(filepath.Join(directory, configBackupName), &settings) != nil || !settings.TrustAnchor ||
+		!isSamePath(filepath.Dir(settings.KeyFile.String()), directory) {
+		return anchorSettings{}
+	}
+	return settings
+}
+
 // FindMembersDirectory returns the members_directory of the federation in directory.
 // With ErrUnknownMembersDirectory, its only error, it returns the default.
 func FindMembersDirectory(directory string) (string, error) {
-	var settings struct {
-		TrustAnchor      bool        `toml:"trust_anchor"`
-		KeyFile          config.Path `toml:"key_file"`
-		MembersDirectory config.Path `toml:"members_directory"`
+	if configured := loadAnchorSettings(directory).MembersDirectory; configured != "" {
+		return configured.String(), nil
 	}
 	configPath, defaultDirectory := filepath.Join(directory, configBackupName), filepath.Join(directory, ca.MembersDirectoryName)
-	if config.LoadSubset(configPath, &settings) == nil && settings.TrustAnchor && settings.MembersDirectory != "" &&
-		isSamePath(filepath.Dir(settings.KeyFile.String()), directory) {
-		return settings.MembersDirectory.String(), nil
-	}
 	// Only a valid file is known to configure another CA: in an invalid one, one of those keys may be misspelled.
 	if _, err := ca.LoadConfig(configPath); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return defaultDirectory, fmt.Errorf("%w: %w", ErrUnknownMembersDirectory, err)

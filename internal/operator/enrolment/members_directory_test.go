@@ -2,6 +2,7 @@ package enrolment
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -20,6 +21,8 @@ func TestFederationWritesToTheConfiguredMembersDirectory(t *testing.T) {
 	require.ErrorContains(t, CheckMembersDirectory(settings), "commands write to")
 	require.NoError(t, os.Rename("federation/other.toml", "federation/ca.toml"))
 	require.NoError(t, CheckMembersDirectory(settings))
-	require.NoError(t, testutil.Must(OpenFederation("federation")).CertifyMember("request.json", "response.json", 64500, nil))
-	require.FileExists(t, "federation/certified/as64500.pem")
+	federation := testutil.Must(OpenFederation(t.Context(), "federation"))
+	defer federation.Close()
+	require.NoError(t, certifyMember(t, federation, 64500, "request.json", "response.json"))
+	require.Len(t, testutil.Must(filepath.Glob("federation/certified/as64500-*.request")), 1)
 }

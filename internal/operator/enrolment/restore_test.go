@@ -26,7 +26,7 @@ func TestBackupWithoutMembersRestoresTheMembersDirectory(t *testing.T) {
 	require.NoError(t, os.WriteFile("federation/ca.toml", []byte(text), 0o600))
 	require.NoError(t, BackUpCA("federation/ca.toml", "backup"))
 	require.NoError(t, RestoreCA("restored/ca.toml", "backup"))
-	require.NoError(t, getError(testutil.Must(OpenFederation("restored")).ListMembers()))
+	require.NoError(t, getError(testutil.Must(OpenFederation(t.Context(), "restored")).ListMembers(t.Context())))
 }
 
 func TestRefusedRestoreChangesNoFile(t *testing.T) {

@@ -33,8 +33,13 @@ func (f *Federation) ReviewResources(asn uint32, prefixes []netip.Prefix, additi
 	addWarning(fmt.Sprintf("is larger than any allocation: AS%d can publish ROAs for all of it", asn), func(prefix netip.Prefix) bool {
 		return prefix.Bits() < minIPv4Length || prefix.Addr().Is6() && prefix.Bits() < minIPv6Length
 	})
-	members, _ := f.anchor.ListResources() // The trust anchor raises an alarm for an unreadable file.
-	delete(members, asn)
+	projection, _ := f.anchor.ProjectState() // The trust anchor raises an alarm for an unreadable file.
+	members := map[uint32]rpki.Resources{}
+	for holder, member := range projection.Members {
+		if holder != asn {
+			members[holder] = rpki.NewResources(member.Enrolment.ASNs.Value, member.Enrolment.Prefixes.Value)
+		}
+	}
 	requested := rpki.NewResources(nil, prefixes)
 	for _, holder := range slices.Sorted(maps.Keys(members)) {
 		if requested.OverlapsAddresses(members[holder]) {

@@ -1,0 +1,257 @@
+package federation
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+)
+
+// suspicionResolution is the smallest amount by which the ledger moves the start of a revocation.
+const suspicionResolution = time.Second
+
+// Request is one `federation certify`, `renew` or `revoke`. It may wait on its host while other hosts commit theirs,
+// so it changes only what no later request has decided.
+type Request struct {
+	ID  string `json:"id"`
+	ASN uint32 `json:"asn"`
+	// RequestedAt is on the host's clock.
+	RequestedAt time.Time `json:"requested_at"`
+	// Supersedes is the member's latest committed decision that the host knew, and PreviousID its latest request that had an effect.
+	// The request follows both, whatever a clock says.
+	Supersedes time.Time `json:"supersedes,omitzero"`
+	PreviousID string    `json:"previous_id,omitempty"`
+	// EnrolmentSKI is that of Certification.Key. In a revocation it is the enrolment that the host knew, if any.
+	EnrolmentSKI model.SKI `json:"enrolment_ski,omitzero"`
+	// A request without Certification and ImportedEnd is a revocation.
+	Certification *Certification `json:"certification,omitempty"`
+	ImportedEnd   *ImportedEnd   `json:"-"`
+	// FormerTLSKeys lists the member's TLS authorities that the host has recorded, except Certification.TLSKey.
+	FormerTLSKeys []TLSKey `json:"former_tls_keys,omitempty"`
+}
+
+// NewRequest returns a revocation of member asn. projected is committed with the host's queued requests.
+func NewRequest(id string, asn uint32, requestedAt time.Time, committed, projected State) Request {
+	member := projected.Members[asn]
+	request := Request{
+		ID: id, ASN: asn, RequestedAt: requestedAt, Supersedes: committed.Members[asn].getLastDecisionTime(), EnrolmentSKI: member.Enrolment.SKI,
+	}
+	if len(member.Requests) > 0 {
+		request.PreviousID = member.Requests[len(member.Requests)-1].Value
+	}
+	return request
+}
+
+// Certification is what a Request certifies.
+type Certification struct {
+	Key Key `json:"key"`
+	// TLSKey is optional.
+	TLSKey TLSKey `json:"tls_key,omitempty"`
+	// Prefixes and ASNs are nil to keep the member's. A member that is not certified then gets only its own ASN.
+	Prefixes *[]netip.Prefix `json:"prefixes,omitempty"`
+	ASNs     *[]uint32       `json:"asns,omitempty"`
+	// Validity is computed from RequestedAt.
+	Validity Validity `json:"validity"`
+	// PrefixesAge and ASNsAge say how long before the request each list was set. Only the files of an earlier release repeat lists.
+	PrefixesAge time.Duration `json:"-"`
+	ASNsAge     time.Duration `json:"-"`
+}
+
+// ImportedEnd is a CA key that an earlier release has revoked or replaced.
+type ImportedEnd struct {
+	Key       EndedKey
+	NotBefore time.Time
+	// MayRevokeEnrolment means that the key's enrolment is revoked too, unless the member has another key of it.
+	MayRevokeEnrolment bool
+}
+
+// Clock relates a host's clock to the repository's.
+type Clock struct {
+	// Now is the repository's time, and Offset is that minus the host's.
+	Now    time.Time
+	Offset time.Duration
+}
+
+// decision collects the events of one request.
+type decision struct {
+	Request
+	member Member
+	// decidedAt orders the request among those of all hosts.
+	decidedAt time.Time
+	events    []authority.Event
+}
+
+// DecideRequests returns the events of requests, in order, and the state after them.
+func (s State) DecideRequests(requests []Request, now Clock) (events []authority.Event, next State) {
+	for _, request := range requests {
+		decided := s.decideRequest(request, now)
+		events = append(events, decided...)
+		s = s.ApplyEvents(decided...)
+	}
+	return events, s
+}
+
+func (s State) decideRequest(request Request, now Clock) []authority.Event {
+	d := decision{Request: request, member: s.Members[request.ASN]}
+	if _, isDecided := d.member.findRequest(request.ID); isDecided {
+		return nil
+	}
+	// A clock that was ahead at the request and has been corrected since must not put a future time into the state.
+	requestedAt := clock.SelectEarlier(request.RequestedAt.Add(now.Offset), now.Now)
+	previousAt, _ := d.member.findRequest(request.PreviousID)
+	d.decidedAt = clock.SelectLater(requestedAt, clock.SelectLater(request.Supersedes, previousAt).Add(time.Microsecond)).Round(0).UTC()
+	if request.ImportedEnd != nil {
+		d.importEnd(*request.ImportedEnd)
+		return d.events
+	} else if request.Certification == nil {
+		d.revokeMember()
+		return d.events
+	}
+	certified := *request.Certification
+	if certified.Validity.NotBefore.After(now.Now) {
+		shift := requestedAt.Sub(request.RequestedAt).Truncate(time.Second)
+		certified.Validity = Validity{certified.Validity.NotBefore.Add(shift), certified.Validity.NotAfter.Add(shift)}
+	}
+	if d.member.IsEnrolledAs(request.EnrolmentSKI) {
+		d.changeEnrolment(certified)
+	} else {
+		d.enrolMember(certified)
+	}
+	return d.events
+}
+
+func (d *decision) addEvent(entry ledger.Entry, data any) {
+	entry.Member, entry.OccurredAt = d.ASN, cmp.Or(entry.OccurredAt, d.decidedAt)
+	if entry.ID == "" && entry.Kind != ledger.KindCAKeyReplaced && entry.Kind != ledger.KindMemberRevoked {
+		entry.ID = d.ID
+	}
+	event := authority.Event{Entry: entry}
+	if data != nil {
+		event = newEvent(entry, data)
+	}
+	d.events = append(d.events, event)
+}
+
+// isLatestAdmission reports whether the request follows every enrolment and revocation of the member.
+func (d *decision) isLatestAdmission() bool {
+	return d.decidedAt.After(d.member.AdmittedAt) && d.decidedAt.After(d.member.RevokedAt)
+}
+
+func (d *decision) enrolMember(certified Certification) {
+	if d.member.IsKeyEnded(certified.Key.SKI, d.EnrolmentSKI) || d.member.IsTLSKeyRevoked(certified.TLSKey) || !d.isLatestAdmission() {
+		// The command has already handed out a certificate for the TLS key.
+		if !d.member.HasTLSKey(certified.TLSKey) {
+			d.revokeTLSKeys(certified.TLSKey)
+		}
+		return
+	}
+	enrolled := certification{Key: certified.Key, Prefixes: d.member.Enrolment.Prefixes.Value, ASNs: d.member.Enrolment.ASNs.Value,
+		Validity: certified.Validity}
+	if certified.Prefixes != nil {
+		enrolled.Prefixes = *certified.Prefixes
+	}
+	if certified.ASNs != nil {
+		enrolled.ASNs = *certified.ASNs
+	}
+	if len(enrolled.ASNs) == 0 {
+		enrolled.ASNs = []uint32{d.ASN}
+	}
+	d.addEvent(ledger.Entry{Kind: ledger.KindMemberCertified, SKI: certified.Key.SKI, EnrolmentSKI: d.EnrolmentSKI}, enrolled)
+	d.setTLSKey(certified.TLSKey)
+}
+
+func (d *decision) changeEnrolment(certified Certification) {
+	enrolment := d.member.Enrolment
+	addChange := func(kind ledger.Kind, decidedAt time.Time, data any) {
+		d.addEvent(ledger.Entry{Kind: kind, EnrolmentSKI: d.EnrolmentSKI, OccurredAt: decidedAt}, data)
+	}
+	// Such a key is from a rollover that a recovery has lost.
+	if key := certified.Key; !enrolment.HasKey(key.SKI) && !d.member.IsKeyEnded(key.SKI, d.EnrolmentSKI) &&
+		d.decidedAt.After(enrolment.Keys.DecidedAt) {
+		d.addEvent(ledger.Entry{Kind: ledger.KindMemberCertified, SKI: key.SKI, EnrolmentSKI: d.EnrolmentSKI}, certification{Key: key})
+		for _, replaced := range enrolment.Keys.Value {
+			d.addEvent(ledger.Entry{Kind: ledger.KindCAKeyReplaced, SKI: replaced.SKI}, nil)
+		}
+	}
+	if setAt := d.decidedAt.Add(-certified.PrefixesAge); certified.Prefixes != nil && setAt.After(enrolment.Prefixes.DecidedAt) {
+		addChange(kindPrefixesSet, setAt, *certified.Prefixes)
+	}
+	if setAt := d.decidedAt.Add(-certified.ASNsAge); certified.ASNs != nil && setAt.After(enrolment.ASNs.DecidedAt) {
+		addChange(kindASNsSet, setAt, *certified.ASNs)
+	}
+	if certified.Validity.NotAfter.After(enrolment.Validity.NotAfter) {
+		addChange(kindRenewed, d.decidedAt, certified.Validity)
+	}
+	if d.decidedAt.After(d.member.AdmittedAt) && !d.member.IsTLSKeyRevoked(certified.TLSKey) {
+		d.setTLSKey(certified.TLSKey)
+	}
+}
+
+// setTLSKey makes key, unless it is nil, the member's only TLS authority.
+func (d *decision) setTLSKey(key TLSKey) {
+	if key == nil {
+		return
+	}
+	if !d.member.HasTLSKey(key) || len(d.member.TLSKeys) > 1 {
+		d.addEvent(ledger.Entry{Kind: kindTLSKeySet, EnrolmentSKI: d.EnrolmentSKI}, key)
+	}
+	d.revokeTLSKeys(d.FormerTLSKeys...)
+}
+
+func (d *decision) revokeTLSKeys(keys ...TLSKey) {
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key TLSKey) bool { return key == nil || d.member.IsTLSKeyRevoked(key) })
+	if len(keys) > 0 {
+		d.addEvent(ledger.Entry{Kind: kindTLSKeysRevoked}, keys)
+	}
+}
+
+// revokeMember revokes the enrolment that the request names, and the current one unless that is later than the request.
+func (d *decision) revokeMember() {
+	d.revokeEnrolment(d.EnrolmentSKI)
+	if d.member.IsCertified() && d.member.Enrolment.SKI != d.EnrolmentSKI && d.decidedAt.After(d.member.AdmittedAt) {
+		d.revokeEnrolment(d.member.Enrolment.SKI)
+	}
+	if d.decidedAt.After(d.member.AdmittedAt) {
+		d.revokeTLSKeys(slices.Concat(d.member.TLSKeys, d.FormerTLSKeys)...)
+	} else {
+		d.revokeTLSKeys(slices.DeleteFunc(slices.Clone(d.FormerTLSKeys), d.member.HasTLSKey)...)
+	}
+	if d.isLatestAdmission() {
+		d.addEvent(ledger.Entry{Kind: kindExcluded}, nil)
+	}
+}
+
+func (d *decision) revokeEnrolment(ski model.SKI) {
+	entry := ledger.Entry{Kind: ledger.KindMemberRevoked, EnrolmentSKI: ski}
+	if index := d.member.findEndedEnrolment(ski); index >= 0 {
+		if d.member.EndedEnrolments[index].EndedAt.Sub(d.decidedAt) <= suspicionResolution {
+			return
+		}
+		entry.ID = d.ID // With an ID, the ledger moves the start of the recorded revocation to this earlier request.
+	}
+	if !ski.IsZero() {
+		d.addEvent(entry, nil)
+	}
+}
+
+func (d *decision) importEnd(end ImportedEnd) {
+	entry := ledger.Entry{Kind: ledger.KindCAKeyReplaced, Member: d.ASN, SKI: end.Key.SKI}
+	hasSuccessor := d.member.IsEnrolledAs(d.EnrolmentSKI) && !d.member.isOnlyKey(end.Key.SKI)
+	if end.MayRevokeEnrolment && !hasSuccessor {
+		entry = ledger.Entry{Kind: ledger.KindMemberRevoked, Member: d.ASN, EnrolmentSKI: d.EnrolmentSKI}
+	} else if d.member.isOnlyKey(end.Key.SKI) {
+		return
+	}
+	entry.Imported, entry.Estimated, entry.OccurredAt = true, true, end.NotBefore
+	if !d.member.IsKeyEnded(end.Key.SKI, d.EnrolmentSKI) {
+		d.events = append(d.events, authority.Event{Entry: entry})
+	}
+	if index := d.member.findEndedKey(end.Key.SKI); end.Key.Serial != nil && (index < 0 || d.member.EndedKeys[index].Serial == nil) {
+		d.addEvent(ledger.Entry{Kind: kindEndedKeyDescribed}, end.Key)
+	}
+}

@@ -1,0 +1,33 @@
+package ca
+
+import (
+	"context"
+
+	"pathseal.example/pathseal/internal/authority/logclient"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/daemon"
+)
+
+const alarmFederationLogNotSaved = "federation_log_not_saved"
+
+// holdFederationLog makes a member's CA keep a copy of the federation's log, and push what a recovery has lost of it, until ctx ends.
+func (n *Node) holdFederationLog(ctx context.Context) error {
+	if n.Settings.TrustAnchor { // Its role follows that log.
+		<-ctx.Done()
+		return nil
+	}
+	log, err := logclient.Open(logclient.Options[struct{}]{
+		Fold: logclient.NoFold{}, Repository: n.Repository, Cycle: model.Cycle(n.Settings.Cycle), Directory: n.Settings.DataDirectory.String(),
+		IsTrustedKey: func(model.SKI) bool { return true }, // Nothing acts on this copy, and the repository verifies a push.
+		Logger:       n.Daemon.Logger, ObserveSave: n.ObserveFederationLogSave,
+	})
+	if err != nil {
+		return err
+	}
+	return log.Run(ctx)
+}
+
+// ObserveFederationLogSave receives the result of each write of this host's copy of the federation's log.
+func (n *Node) ObserveFederationLogSave(err error) {
+	SetErrorAlarm(n.Daemon.Alarms, alarmFederationLogNotSaved, daemon.SeverityWarning, err)
+}

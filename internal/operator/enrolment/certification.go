@@ -1,0 +1,151 @@
+package enrolment
+
+import (
+	"bytes"
+	"context"
+	"net/netip"
+	"path/filepath"
+	"slices"
+
+	"pathseal.example/pathseal/internal/authority/federation"
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/anchor"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+// Exchange names the request of one member, and the response to write.
+type Exchange struct {
+	ASN                       uint32
+	RequestPath, ResponsePath string
+}
+
+// ResourceChange is what CertifyMember certifies.
+type ResourceChange struct {
+	// Prefixes and AdditionalASNs are nil to keep a current member's. Without MayReplace, both must be set.
+	Prefixes       *[]netip.Prefix
+	AdditionalASNs *[]uint32
+	// MayReplace allows other keys or resources than a current member has.
+	MayReplace bool
+}
+
+// applicant is a member's request, with what the federation knows of that member.
+type applicant struct {
+	member federation.Member
+	key    anchor.MemberKey
+	// hasSameTLSKey means that the request's TLS authority is the member's, or that none is known.
+	hasSameTLSKey bool
+}
+
+func (a applicant) hasSameKeys() bool { return a.hasSameTLSKey && a.member.Enrolment.HasKey(a.key.SKI) }
+
+// CertifyMember answers a request with certificates for its ASN and for change. A repetition for the same keys and resources
+// succeeds, because a failed call may not have written the response.
+func (f *Federation) CertifyMember(ctx context.Context, exchange Exchange, change ResourceChange) error {
+	return f.answerRequest(ctx, exchange, change, func(known applicant) error {
+		if change.MayReplace || !known.member.IsCertified() {
+			return nil
+		}
+		held := rpki.NewResources(known.member.Enrolment.ASNs.Value, known.member.Enrolment.Prefixes.Value)
+		if !known.hasSameKeys() || !held.Equal(rpki.NewResources(append([]uint32{exchange.ASN}, *change.AdditionalASNs...), *change.Prefixes)) {
+			return config.InputErrorf("AS%d is already a member: use 'federation renew', or --replace to change its key or prefixes", exchange.ASN)
+		}
+		return nil
+	})
+}
+
+// RenewMember is CertifyMember for the keys and the resources that the member already has.
+func (f *Federation) RenewMember(ctx context.Context, exchange Exchange) error {
+	return f.answerRequest(ctx, exchange, ResourceChange{}, func(known applicant) error {
+		switch {
+		case !known.member.IsCertified():
+			return config.InputErrorf("AS%d has no certificate to renew", exchange.ASN)
+		case !known.hasSameTLSKey:
+			return config.InputErrorf("%s has other keys than AS%d enrolled with, so it is not a renewal", exchange.RequestPath, exchange.ASN)
+		case !known.hasSameKeys():
+			return config.InputErrorf("the request is not for key %s, the current CA key of AS%d: the member must create a new request; "+
+				"if the repository has lost the member's key rollover, use 'federation certify --replace'",
+				known.member.Enrolment.Keys.Value[0].SKI, exchange.ASN)
+		}
+		return nil
+	})
+}
+
+func (f *Federation) answerRequest(
+	ctx context.Context, exchange Exchange, change ResourceChange, checkApplicant func(applicant) error,
+) error {
+	asn := exchange.ASN
+	request, err := readDocument(exchange.RequestPath, requestType, asn)
+	if err != nil {
+		return err
+	}
+	if err := checkOutputPath(exchange.ResponsePath, responseType, asn); err != nil {
+		return err
+	}
+	tal, err := config.ReadText(filepath.Join(f.directory, ca.TALFileName), ca.MaxPEMBytes)
+	if err != nil {
+		return err
+	}
+	admission := anchor.Admission{ASN: asn, Prefixes: change.Prefixes, AdditionalASNs: change.AdditionalASNs}
+	if admission.Key, err = anchor.ParseMemberRequest([]byte(request.RPKI), asn); err == nil {
+		admission.TLSKey, err = identity.ComputeRequestKeyDigest([]byte(request.TLS))
+	}
+	if err != nil {
+		return config.NewFileError(exchange.RequestPath, err)
+	}
+	response := document{Type: responseType, ASN: asn, TAL: string(tal)}
+	err = updateAuthority(ctx, f.directory, func(root *identity.Authority) error {
+		if err := visitTrustFiles(f.directory, root.CheckRootNotRetired); err != nil {
+			return err
+		}
+		tlsPEM, err := root.SignMember([]byte(request.TLS), asn)
+		if err != nil {
+			return config.NewFileError(exchange.RequestPath, err)
+		}
+		known, err := f.anchor.ProjectState()
+		if err != nil {
+			return err
+		}
+		member := known.Members[asn]
+		if _, isRevoked := root.LookUpRequestKey([]byte(request.TLS)); isRevoked || member.IsTLSKeyRevoked(admission.TLSKey) {
+			return config.InputErrorf("%s has revoked keys: AS%d must enrol from a new directory", exchange.RequestPath, asn)
+		}
+		isRequestKey := func(key federation.TLSKey) bool { return bytes.Equal(key, admission.TLSKey) }
+		tlsKeys := slices.DeleteFunc(slices.Concat(member.TLSKeys, listRecordedTLSKeys(root, asn)), member.IsTLSKeyRevoked)
+		if err := checkApplicant(applicant{member, admission.Key, len(tlsKeys) == 0 || slices.ContainsFunc(tlsKeys, isRequestKey)}); err != nil {
+			return err
+		}
+		admission.FormerTLSKeys = slices.DeleteFunc(listRecordedTLSKeys(root, asn), isRequestKey)
+		rpkiPEM, err := f.commitAdmission(ctx, known, admission)
+		if err != nil {
+			return err
+		}
+		response.RPKI, response.TLS, response.TLSRoot = string(rpkiPEM), string(tlsPEM), string(root.RootPEM())
+		return root.RecordCertificate(tlsPEM)
+	})
+	if err != nil {
+		return err
+	}
+	return writeDocument(exchange.ResponsePath, response)
+}
+
+// commitAdmission returns the PEM of the member's certificate. If the log cannot be reached, the request stays queued.
+func (f *Federation) commitAdmission(ctx context.Context, known anchor.Projection, admission anchor.Admission) ([]byte, error) {
+	if _, err := f.anchor.QueueCertification(known, admission); err != nil {
+		return nil, err
+	}
+	f.submitRequests(ctx)
+	next, err := f.anchor.ProjectState()
+	if err != nil {
+		return nil, err
+	}
+	return f.anchor.IssueCertificate(next.State, admission.ASN, admission.Key.SKI)
+}
+
+func listRecordedTLSKeys(root *identity.Authority, asn uint32) (keys []federation.TLSKey) {
+	for _, digest := range root.ListMemberKeys()[asn] {
+		keys = append(keys, digest)
+	}
+	return keys
+}

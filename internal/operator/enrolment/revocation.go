@@ -1,0 +1,78 @@
+package enrolment
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/authority/federation"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// RevokeMember revokes every CA key and TLS authority of network asn, or queues that for WaitForRevocation or a running trust anchor.
+// One request is the whole decision, so an interrupted call revokes everything or nothing.
+func (f *Federation) RevokeMember(ctx context.Context, asn uint32) error {
+	return updateAuthority(ctx, f.directory, func(root *identity.Authority) error {
+		known, err := f.anchor.ProjectState() // An invalid file must not stop a revocation.
+		if _, isKnown := known.Members[asn]; !isKnown && !root.HasMemberRecord(asn) {
+			return errors.Join(config.InputErrorf("AS%d is not a member", asn), err, f.connectError)
+		}
+		if err := f.anchor.QueueRevocation(known, asn, listRecordedTLSKeys(root, asn)...); err != nil {
+			return err
+		}
+		f.submitRequests(ctx)
+		return root.RevokeMember(asn) // The directory's ca_file is for the nodes that no trust update reaches.
+	})
+}
+
+// WaitForRevocation reports whether the repository publishes the result of RevokeMember before ctx ends.
+func (f *Federation) WaitForRevocation(ctx context.Context, asn uint32) bool {
+	for !f.isRevocationPublished(ctx, asn) {
+		if !clock.Sleep(ctx, confirmationPollInterval) {
+			return false
+		}
+		if cause := f.connectError; cause != nil {
+			f.connectToLog(ctx)
+			f.submitRequests(ctx)
+			if f.connectError != nil && ctx.Err() != nil {
+				f.connectError = cause
+			}
+		}
+	}
+	return true
+}
+
+func (f *Federation) isRevocationPublished(ctx context.Context, asn uint32) bool {
+	if f.repository == nil {
+		return false
+	}
+	known, err := f.anchor.ProjectState()
+	member := known.Members[asn]
+	if err != nil || !f.areCertificatesWithdrawn(ctx, asn, member) {
+		return false
+	}
+	var digests [][]byte
+	for _, revoked := range member.RevokedTLSKeys {
+		digests = append(digests, revoked.Key)
+	}
+	trust, err := f.repository.ReadTrust(ctx)
+	return err == nil && identity.HasMemberRevocation(trust.TLSUpdate, asn, digests...)
+}
+
+// areCertificatesWithdrawn allows the certificate of an enrolment that has followed the revocation.
+func (f *Federation) areCertificatesWithdrawn(ctx context.Context, asn uint32, member federation.Member) bool {
+	enrolments, err := f.repository.ListMemberEnrolments(ctx, asn)
+	if httpapi.GetStatus(err) == http.StatusNotFound { // The replica runs release 0.3.0.
+		summary, err := f.repository.ReadLedgerSummary(ctx, ledger.SummaryQuery{Member: asn, From: time.Now()})
+		return err == nil && !slices.ContainsFunc(summary.Members, ledger.Member.IsCertified) &&
+			!slices.ContainsFunc(summary.Keys, func(key ledger.Key) bool { return key.IsPublished() })
+	}
+	return err == nil && !slices.ContainsFunc(enrolments, func(ski model.SKI) bool { return !member.IsEnrolledAs(ski) })
+}

@@ -1,0 +1,43 @@
+# The federation's log
+
+## Problem
+
+In v0.3.0 the federation's commands wrote certificates into a members directory, and the active trust anchor reconciled that directory
+with the ledger and its publication point. Each host had its own directory, so the daemon had to guess which of three sources was newest:
+from notBefore, from notAfter minus the lifetime, and from two ages hidden in the serial number. Known issues 50, 392, 420, 437 and 438
+were cases that the guess got wrong, and 284, 324, 361 and 363 were facts that only one host had.
+
+## Choice
+
+The state (`internal/authority/federation`) holds what a certificate says, not the certificate. Its serial number is a hash chain over the
+events that changed it, and RSA PKCS #1 v1.5 signatures are deterministic. So a command, the active trust anchor and its successor all issue
+the same bytes, and nothing has to carry certificates between hosts. The TLS revocations of members and the retained origins follow from the
+state in the same way.
+
+A command writes one request file and then commits it. That file is the whole decision: `federation revoke` used to save the TLS root's CRL first,
+so a kill in between revoked only TLS. The files of earlier releases are read as requests too, so the migration has no rules of its own.
+
+## Options tried
+
+| Option | Result |
+|---|---|
+| Events that carry the certificate | Rejected on paper. A change of one list would have to be rebased on the other after a fork, which is `kept_lists.go` again. |
+| The log client's outbox, which holds events | Rejected on paper. An outdated directory cannot name the enrolment that a revocation must end, and a request must be checked against the state at its commit. |
+| Order queued requests by revision only | Rejected on paper. A revocation queued in a restored directory must end an enrolment that the directory never saw, and one left on a stopped standby must spare a later enrolment. Both have an old revision; only their times differ. |
+| "No clock if the host's last known request is still the member's last" | Failed the property test. A late request became the last one, and its successor then overtook a decision that the host had never seen. A request now carries the time of the last decision that it knew. |
+| The decision's time in the serial number | Failed eight tests. A queued command cannot know that time, so its response differed from the published certificate. |
+| Operators among the federation's nodes | Failed `TestRetiredTLSRootDoesNotReturnWithALaterIssue`: credentials from a leaked root blocked the retirement of that root. |
+
+So one comparison of times remains, for a request that waited while another host decided about the same member. It uses the repository's clock,
+and never a time after the present.
+
+## Before the logs start
+
+Until every replica is upgraded there is no log. The trust anchor then applies the same events to the state that it would seed, in memory,
+and appends those that the ledger knows. Requests stay in the outbox, and their IDs make the second decision a no-op.
+
+## Future times
+
+`tls revoke` with a clock five hours ahead dated the CRL's subject entry in the future, and `tls issue` then postdated the next certificate to
+follow it. Refusing such a CRL would leave leaked credentials valid because of a clock. Instead the certificate is valid at once, and its subject states an
+issue time that only orders it after the entry. A v0.3.0 node ignores that and refuses the certificate, as it did before.
