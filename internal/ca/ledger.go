@@ -25,8 +25,7 @@ const (
 
 // followLedger keeps n.Ledger current until ctx ends.
 func (n *Node) followLedger(ctx context.Context) error {
-	hasLease := func() bool { return n.Lease.GetStatus().State == api.LeaseActive }
-	n.Ledger.Run(ctx, model.Cycle(n.Settings.Cycle), hasLease, func(err error) {
+	n.Ledger.Run(ctx, model.Cycle(n.Settings.Cycle), func(err error) {
 		SetErrorAlarm(n.Daemon.Alarms, alarmLedgerNotSaved, daemon.SeverityWarning, err)
 	})
 	return nil

@@ -45,7 +45,7 @@ func (e *Entry) getDecisionID() decisionID {
 }
 
 // ListLostEntries returns the entries of s, a copy from before a recovery of the repository, that recovered lacks,
-// in the form in which to append them again. Each keeps its Position in s. See SelectRestorationBatch.
+// in the form in which to append them again. Each keeps its Position in s. See AdmitRestoredEntries.
 func (s *State) ListLostEntries(recovered *State) []Entry {
 	entries, _ := s.ListEntries(Query{}, math.MaxInt)
 	decidedUntil := s.findDecidedPositions(recovered)
@@ -131,24 +131,6 @@ func (s *State) findDecidedPositions(recovered *State) map[reversibleCondition]u
 		decidedUntil[condition] = position
 	}
 	return decidedUntil
-}
-
-// SelectRestorationBatch returns the first elements of lost, a result of ListLostEntries, that follow the position after
-// and that one request can append. A reversal needs a Basis from after its decision, and so the next read of the ledger.
-func SelectRestorationBatch(lost []Entry, after uint64) (batch []Entry) {
-	isDecided := map[reversibleCondition]bool{}
-	for _, entry := range lost {
-		if entry.Position <= after {
-			continue
-		}
-		condition, isReversible := entry.getCondition()
-		if isReversible && isDecided[condition] {
-			break
-		}
-		isDecided[condition] = true
-		batch = append(batch, entry)
-	}
-	return batch
 }
 
 func (s *State) hasEntry(entry Entry) bool {

@@ -9,9 +9,9 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 )
 
-// AdmitRestoredEntries returns those of lost, a replica's result of ListLostEntries, that still have an effect on s.
-// Each keeps its writer. The replica may return long after the recovery, so a decision that s has since replaced is omitted.
-func (s *State) AdmitRestoredEntries(now time.Time, lost []Entry) []Entry {
+// AdmitRestoredEntries returns those of lost, a result of ListLostEntries, that still have an effect on s and that the network
+// member, unless it is 0, may write. The holder may return long after the recovery, so a decision that s has since replaced is omitted.
+func (s *State) AdmitRestoredEntries(member uint32, now time.Time, lost []Entry) []Entry {
 	next := s
 	findDecisionTimes := sync.OnceValue(s.findLatestDecisionTimes)
 	for _, entry := range lost {
@@ -28,7 +28,7 @@ func (s *State) AdmitRestoredEntries(now time.Time, lost []Entry) []Entry {
 			}
 			continue
 		}
-		next, _ = next.AppendEntries(Writer{Identity: entry.Writer, IsCA: true}, now, entry)
+		next, _ = next.AppendEntries(Writer{Identity: entry.Writer, Member: member, IsCA: true}, now, entry)
 	}
 	for _, entry := range lost {
 		next = next.revokeKeyOfEndedEnrolment(now, &entry)

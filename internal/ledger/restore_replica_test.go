@@ -21,18 +21,18 @@ func TestReturningReplicaRestoresNoReplacedDecision(t *testing.T) {
 	}
 	superseded := appendDecision(appendDecision(new(State), KindQuarantined, "umea"), KindQuarantined, "kiruna")
 	current := appendDecision(appendDecision(new(State).BeginEpoch(2), KindQuarantined, "umea"), KindQuarantineLifted, "umea")
-	admitted := current.AdmitRestoredEntries(now, superseded.ListLostEntries(current))
+	admitted := current.AdmitRestoredEntries(0, now, superseded.ListLostEntries(current))
 	require.Len(t, admitted, 1)
 	require.Equal(t, operator.Identity, admitted[0].Writer)
 	current = current.ApplyEntries(admitted...)
 	require.True(t, current.GetRouter(64500, "kiruna").Quarantine.IsSet())
 	require.False(t, current.GetRouter(64500, "umea").Quarantine.IsSet())
-	require.Empty(t, current.AdmitRestoredEntries(now, superseded.ListLostEntries(current)))
+	require.Empty(t, current.AdmitRestoredEntries(0, now, superseded.ListLostEntries(current)))
 }
 
 func (l *testLedger) restoreFromReplica(superseded *State) {
 	l.now = l.now.Add(time.Second)
-	l.State = l.ApplyEntries(l.AdmitRestoredEntries(l.now, superseded.ListLostEntries(l.State))...)
+	l.State = l.ApplyEntries(l.AdmitRestoredEntries(0, l.now, superseded.ListLostEntries(l.State))...)
 }
 
 func TestRestoredKeysOfAnEndedEnrolmentAreRevokedAndNotRetired(t *testing.T) {
@@ -57,7 +57,7 @@ func TestRestoredKeysOfAnEndedEnrolmentAreRevokedAndNotRetired(t *testing.T) {
 		require.Equal(t, CauseScheduled, l.getKey(retired).Cause)
 		require.Equal(t, []any{CauseMember, expected}, []any{l.getKey(active).Cause, l.getKey(active).Revocation.At})
 		require.False(t, l.IsKeyRevoked(memberASN, current))
-		require.Empty(t, l.AdmitRestoredEntries(l.now, superseded.ListLostEntries(l.State)))
+		require.Empty(t, l.AdmitRestoredEntries(0, l.now, superseded.ListLostEntries(l.State)))
 	}
 }
 
@@ -126,7 +126,7 @@ func TestEmergencyThatIsRestoredAfterTheFederationsRevocationKeepsItsStart(t *te
 	l.requireCode("", anchorCA, Entry{Kind: KindKeyRevokedByFederation, SKI: ski, Proof: []byte{1}})
 	l.restoreFromReplica(superseded)
 	require.Equal(t, expected, l.getKey(ski).Revocation.SuspectedAt)
-	require.Empty(t, l.AdmitRestoredEntries(l.now, superseded.ListLostEntries(l.State)))
+	require.Empty(t, l.AdmitRestoredEntries(0, l.now, superseded.ListLostEntries(l.State)))
 }
 
 func TestReplicaRestoresAnUnknownCauseAsUnknown(t *testing.T) {

@@ -12,15 +12,13 @@ import (
 
 const recoveryEpoch = 1_800_000_000_000
 
-// restoreEntries appends the lost entries of known as a member's CA does, and requires that none is refused.
+// restoreEntries pushes the lost entries of known as a member's CA does.
 func (l *testLedger) restoreEntries(known *State) {
-	l.t.Helper()
-	for batch := SelectRestorationBatch(known.ListLostEntries(l.State), 0); len(batch) > 0; {
-		for _, entry := range batch {
-			l.requireCode("", memberCA, entry)
-		}
-		batch = SelectRestorationBatch(known.ListLostEntries(l.State), batch[len(batch)-1].Position)
+	lost := known.ListLostEntries(l.State)
+	for index := range lost {
+		lost[index].Writer = memberCA.Identity
 	}
+	l.State = l.ApplyEntries(l.AdmitRestoredEntries(memberCA.Member, l.now, lost)...)
 }
 
 func listDecisions(s *State) (decisions []decisionID) {
@@ -51,7 +49,7 @@ func TestCopiesOfAnyAgeRestoreEachDecisionOnceAndInOrder(t *testing.T) {
 			if random.IntN(2) == 0 {
 				l.restoreEntries(known)
 			} else {
-				l.State = l.ApplyEntries(l.AdmitRestoredEntries(l.now, known.ListLostEntries(l.State))...)
+				l.State = l.ApplyEntries(l.AdmitRestoredEntries(0, l.now, known.ListLostEntries(l.State))...)
 			}
 		}
 		latest := l.State

@@ -39,8 +39,9 @@ func (l leaseState) computeSuccessor(request api.LeaseRequest, epoch uint64) lea
 	if l.ID.Epoch < epoch {
 		firstUnmerged = cmp.Or(firstUnmerged, l.ID)
 	}
-	// Only the last holder of an earlier epoch has the revocations that a recovery lost, so it takes the lease when it returns.
-	hasLostWrites := firstUnmerged != api.LeaseID{} && request.Previous.Epoch < epoch && request.Previous.Compare(firstUnmerged) >= 0
+	// A CA of v0.3.0 can restore what a recovery has lost only under the lease, so the last holder takes it when it returns.
+	hasLostWrites := !request.ReadsLogs && firstUnmerged != api.LeaseID{} &&
+		request.Previous.Epoch < epoch && request.Previous.Compare(firstUnmerged) >= 0
 	switch isHolder := request.Token == l.Token; {
 	case isHolder && l.ID.Epoch == epoch:
 		if l.IsContested {

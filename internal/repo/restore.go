@@ -195,14 +195,7 @@ func restoreEntriesByMember(lost []ledger.Entry, commit func([]ledger.Entry) err
 
 func (r *replica) commitRestoredEntries(ctx context.Context, lost []ledger.Entry) error {
 	for entries := range slices.Chunk(lost, api.MaxLedgerAppendCount) {
-		err := r.commitMerged(ctx, func(current *state) (*command, error) {
-			admitted := current.Ledger.AdmitRestoredEntries(r.clock.GetTime().Round(0).UTC(), entries)
-			if len(admitted) == 0 {
-				return nil, nil
-			}
-			return &command{Ledger: current.newLedgerCommand(admitted)}, nil
-		})
-		if err != nil {
+		if err := r.mergeEntries(ctx, 0, func(*state) []ledger.Entry { return entries }); err != nil {
 			return err
 		}
 	}

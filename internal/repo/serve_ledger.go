@@ -28,6 +28,7 @@ func (s *writeServer) registerLedgerRoutes(mux *httpapi.Mux) {
 	r := s.replica
 	rule := httpapi.AllowAnyNetwork(identity.RoleCA, identity.RoleOperator)
 	httpapi.HandleJSON(mux, "POST "+api.PathLedgerAppend, rule, s.appendEntries)
+	httpapi.HandleJSON(mux, "POST "+api.PathLedgerPush, httpapi.AllowAnyNetwork(identity.RoleCA), s.pushEntries)
 	httpapi.HandleJSON(mux, "POST "+api.PathLedgerEntries, rule, r.readLedgerPage)
 	mux.Handle("POST "+api.PathLedgerSummary, rule, errorHandler(r.serveLedgerSummary))
 	httpapi.HandleQuery(mux, "GET "+api.PathLedgerKeys+"{prefix...}", rule, r.findLedgerKeys)
@@ -40,9 +41,8 @@ func getLedgerWriter(request *http.Request) ledger.Writer {
 
 // appendEntries fences a CA by its lease. An operator needs none, so a request does not depend on a CA.
 func (s *writeServer) appendEntries(request *http.Request, input api.LedgerAppend) (result api.LedgerResult, err error) {
-	if len(input.Entries) > api.MaxLedgerAppendCount {
-		return result, httpapi.Errorf(http.StatusBadRequest, "%d entries exceed the limit of %d",
-			len(input.Entries), api.MaxLedgerAppendCount)
+	if err := checkEntryCount(input); err != nil {
+		return result, err
 	}
 	writer := getLedgerWriter(request)
 	buildCommand := func(current *state) (*command, error) {

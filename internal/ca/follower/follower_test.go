@@ -43,6 +43,13 @@ func (r *mockRepository) AppendEntries(_ context.Context, entries ...ledger.Entr
 	return result, r.appendError
 }
 
+func (r *mockRepository) PushEntries(_ context.Context, lost []ledger.Entry) error {
+	if r.appendError == nil {
+		r.state = r.state.ApplyEntries(r.state.AdmitRestoredEntries(testASN, time.Now(), lost)...)
+	}
+	return r.appendError
+}
+
 func (r *mockRepository) loseEntries() {
 	r.epoch++
 	r.state = new(ledger.State).BeginEpoch(r.epoch)
@@ -110,91 +117,19 @@ func TestOutdatedCopyRepeatsNoLiftedQuarantine(t *testing.T) {
 	}
 }
 
-// unverifyingRepository refuses every entry until hasSuccession, like a repository that lacks the key of their signatures.
-type unverifyingRepository struct {
-	mockRepository
-	hasSuccession bool
-}
-
-func (r *unverifyingRepository) AppendEntries(ctx context.Context, entries ...ledger.Entry) (result api.LedgerResult, err error) {
-	if r.hasSuccession {
-		return r.mockRepository.AppendEntries(ctx, entries...)
-	}
-	for range entries {
-		result.Refusals = append(result.Refusals, &ledger.Refusal{Code: ledger.CodeForbidden})
-	}
-	return result, nil
-}
-
-func TestRevocationUnderALostAnchorKeyIsRestoredAfterItsSuccession(t *testing.T) {
-	ski := model.SKI{1}
-	revocation := ledger.Entry{Time: time.Now(), Kind: ledger.KindKeyRevokedByFederation, Member: testASN, SKI: ski, Proof: []byte{1}}
-	repository := &unverifyingRepository{mockRepository: mockRepository{epoch: 1, state: new(ledger.State).ApplyEntries(revocation)}}
-	f := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
-	repository.loseEntries()
-	require.NoError(t, f.Synchronize(t.Context()), "the refusal must not block the CA")
-	runOnce := func() (saveErr error) {
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		f.Run(ctx, model.Cycle(time.Second), func() bool { return true }, func(err error) { saveErr = err; cancel() })
-		return saveErr
-	}
-	require.ErrorContains(t, runOnce(), ski.String())
-	repository.hasSuccession = true
-	require.NoError(t, runOnce())
-	require.True(t, repository.state.IsKeyRevoked(testASN, ski))
-}
-
-func TestStandbySavesTheLedgerOnceAnotherCAHasRestoredARefusedRevocation(t *testing.T) {
-	revocation := ledger.Entry{Time: time.Now(), Kind: ledger.KindKeyRevokedByFederation, Member: testASN, SKI: model.SKI{1}, Proof: []byte{1}}
-	repository := &unverifyingRepository{mockRepository: mockRepository{epoch: 1, state: new(ledger.State).ApplyEntries(revocation)}}
-	f := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
-	repository.loseEntries()
-	require.NoError(t, f.Synchronize(t.Context()))
-	repository.state = repository.state.ApplyEntries(revocation)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	f.Run(ctx, model.Cycle(time.Second), func() bool { return false }, func(err error) { require.NoError(t, err); cancel() })
-}
-
-// pollWithoutLease runs one iteration of f.Run.
-func pollWithoutLease(t *testing.T, f *Follower) {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	f.Run(ctx, model.Cycle(time.Second), func() bool { cancel(); return false }, func(err error) { require.NoError(t, err) })
-}
-
-func TestStandbyFollowsNewEpochOnceItsLostEntriesAreRestored(t *testing.T) {
+func TestStandbyPushesItsLostEntriesAndThenFollowsTheNewEpoch(t *testing.T) {
 	repository := &mockRepository{epoch: 1, state: &ledger.State{}}
-	active := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
-	revokeKey := func(ski model.SKI) {
-		entry := ledger.Entry{Kind: ledger.KindKeyRevoked, Member: testASN, SKI: ski, Cause: ledger.CauseEmergency}
-		require.NoError(t, active.Commit(t.Context(), entry))
-	}
-	revokeKey(model.SKI{1})
 	path := filepath.Join(t.TempDir(), "ledger")
 	standby := startFollower(t, repository, path)
-	repository.loseEntries()
-	pollWithoutLease(t, standby)
-	require.True(t, standby.GetView().IsKeyRevoked(testASN, model.SKI{1}))
-
-	revokeKey(model.SKI{2})
-	pollWithoutLease(t, standby)
-	repository.loseEntries()
-	startFollower(t, repository, path)
-	require.True(t, repository.state.IsKeyRevoked(testASN, model.SKI{1}))
-	require.True(t, repository.state.IsKeyRevoked(testASN, model.SKI{2}))
-}
-
-func TestPredictedViewHasLostAndLaterEntries(t *testing.T) {
-	repository := &mockRepository{epoch: 1, state: &ledger.State{}}
-	standby := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
 	quarantineRouter(t, standby, "r1")
 	repository.loseEntries()
 	quarantineRouter(t, startFollower(t, repository, filepath.Join(t.TempDir(), "ledger")), "r2")
-	pollWithoutLease(t, standby)
-	view := standby.PredictRestoredView()
-	require.True(t, isQuarantined(view.State, "r1") && isQuarantined(view.State, "r2"))
-	require.Equal(t, repository.state.GetPosition(), view.LastEntryPosition)
-	require.False(t, isQuarantined(repository.state, "r1"))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	standby.Run(ctx, model.Cycle(time.Second), func(err error) { require.NoError(t, err); cancel() })
+	require.Same(t, repository.state, standby.GetView().State)
+
+	repository.loseEntries()
+	startFollower(t, repository, path)
+	require.True(t, isQuarantined(repository.state, "r1") && isQuarantined(repository.state, "r2"))
 }

@@ -10,6 +10,7 @@ import (
 // about every member, and a member about itself.
 const (
 	PathLedgerAppend  = "/v1/ledger/append"  // POST LedgerAppend returns LedgerResult
+	PathLedgerPush    = "/v1/ledger/push"    // POST LedgerAppend with the entries that a recovery has lost
 	PathLedgerEntries = "/v1/ledger/entries" // POST LedgerRead returns LedgerPage
 	PathLedgerSummary = "/v1/ledger/summary" // POST ledger.SummaryQuery returns ledger.Summary, encoded with gob
 	PathLedgerKeys    = "/v1/ledger/keys/"   // GET, followed by the start of an SKI, returns []ledger.Key of any member

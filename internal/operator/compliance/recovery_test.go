@@ -53,7 +53,7 @@ func (h *randomHistory) addRandomEntry() {
 // restoreEntries restores the entries of known as a returning replica does. The CA's next publication then withdraws its keys again.
 func (h *randomHistory) restoreEntries(known *ledger.State) {
 	h.now = h.now.Add(time.Second)
-	h.state = h.state.ApplyEntries(h.state.AdmitRestoredEntries(h.now, known.ListLostEntries(h.state))...)
+	h.state = h.state.ApplyEntries(h.state.AdmitRestoredEntries(0, h.now, known.ListLostEntries(h.state))...)
 	for _, key := range known.ListKeys(func(key *ledger.Key) bool { return !key.IsPublished() }) {
 		h.addEntry(time.Second, key.SKI[0], keyWithdrawal)
 	}

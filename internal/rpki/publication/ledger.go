@@ -60,6 +60,20 @@ func (c *Client) AppendEntries(ctx context.Context, entries ...ledger.Entry) (re
 	return result, nil
 }
 
+// PushEntries returns lost, a result of ledger.State.ListLostEntries, to the repository. It needs no lease.
+func (c *Client) PushEntries(ctx context.Context, lost []ledger.Entry) error {
+	for batch := range slices.Chunk(lost, api.MaxLedgerAppendCount) {
+		_, err := callLedger[struct{}](ctx, c, 0, http.MethodPost, api.PathLedgerPush, api.LedgerAppend{Entries: batch})
+		if httpapi.GetStatus(err) == http.StatusNotFound { // A replica of v0.3.0 takes them from the lease's holder.
+			_, err = c.AppendEntries(ctx, batch...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // ReadLedgerPage returns one page of entries.
 func (c *Client) ReadLedgerPage(ctx context.Context, read api.LedgerRead) (api.LedgerPage, error) {
 	wait := time.Duration(read.WaitSeconds * float64(time.Second))
@@ -110,7 +124,7 @@ type LedgerCopy struct {
 
 // UpdateLedgerCopy returns previous brought up to date. With wait above 0 it long-polls that long, at most
 // 20 seconds, for a new entry. If the result has another Epoch, the repository was recovered, and the caller
-// should append previous.State.ListLostEntries(result.State), as ledger.SelectRestorationBatch divides it.
+// should push previous.State.ListLostEntries(result.State).
 func (c *Client) UpdateLedgerCopy(ctx context.Context, previous LedgerCopy, wait time.Duration) (LedgerCopy, error) {
 	next := previous
 	if next.State == nil {

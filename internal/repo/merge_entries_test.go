@@ -1,0 +1,51 @@
+package repo
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+func TestStandbyPushesOnlyItsOwnEntriesFromBeforeTheRecovery(t *testing.T) {
+	c, members := startCluster(t, firstASN, secondASN)
+	c.recoverFromBackup(c.takeBackup())
+	members[0].requestLease(t, createLeaseRequest(members[0].Key, 1))
+	standby := c.newPublicationClient(firstASN, allReplicas...)
+	newEntry := func(kind ledger.Kind, asn uint32, router string, age time.Duration) ledger.Entry {
+		return ledger.Entry{Kind: kind, Member: asn, Router: router, Time: time.Now().Add(-age), OccurredAt: time.Now().Add(-age)}
+	}
+	ski := model.SKI{1}
+	lost := []ledger.Entry{
+		newEntry(ledger.KindQuarantined, firstASN, "lifted", time.Hour), newEntry(ledger.KindQuarantineLifted, firstASN, "lifted", time.Minute),
+		newEntry(ledger.KindQuarantined, firstASN, "kept", time.Hour), newEntry(ledger.KindQuarantineLifted, firstASN, "kept", -2*time.Hour),
+		newEntry(ledger.KindQuarantined, secondASN, "foreign", time.Hour), newEntry(ledger.KindMemberRevoked, firstASN, "", time.Hour),
+		// The trust anchor's key that has signed this one is unknown.
+		{Kind: ledger.KindKeyRevokedByFederation, Member: firstASN, SKI: ski, Proof: []byte{1}},
+	}
+	testutil.WaitForSuccess(t, testTimeout, func() error { return standby.PushEntries(t.Context(), lost) })
+	summary := c.readSummary(0)
+	isQuarantined := map[string]bool{}
+	for _, router := range summary.Routers {
+		isQuarantined[router.Name] = router.Quarantine.IsSet()
+	}
+	require.Equal(t, map[string]bool{"lifted": false, "kept": true}, isQuarantined)
+	require.True(t, summary.Members[0].IsCertified())
+	require.Len(t, summary.Keys, 1)
+	require.True(t, summary.Keys[0].SKI == ski && summary.Keys[0].Cause == ledger.CauseEmergency)
+}
+
+func TestOnlyACAWithoutLogsTakesTheLeaseBackAfterARecovery(t *testing.T) {
+	t.Parallel()
+	previous := api.LeaseID{Epoch: 1, Counter: 1}
+	takenOver := leaseState{ID: previous, Token: 1, Version: 1}.computeSuccessor(api.LeaseRequest{Token: 2, ReplacedVersion: 1}, 2)
+	for _, readsLogs := range []bool{false, true} {
+		next := takenOver.computeSuccessor(api.LeaseRequest{Token: 3, Previous: previous, ReadsLogs: readsLogs}, 2)
+		require.Equal(t, readsLogs, next.Token == takenOver.Token)
+	}
+}
