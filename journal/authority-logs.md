@@ -1,0 +1,52 @@
+# Authority logs, and recovery as a merge
+
+**Problem.** In v0.3.0 a CA wrote its record, its ledger entries, its router list and its objects separately, so an emergency took 10 to 13 Raft
+entries and any crash between two left a state to guess from. After `repo recover`, each kind of data had its own repair, most needed the lease, and
+none worked while the CA was down. Bugs 11, 283, 284, 428, 444 and 456 were of that kind.
+
+**Choice.** One signed, hash-chained log per authority (`internal/authority`), one write that carries a commit with the objects and the record, and
+holders that push what the repository lacks. [member-log](member-log.md) and [federation-log](federation-log.md) describe the two folds.
+
+| Question | Options | Choice |
+|---|---|---|
+| Does the ledger stay? | Replace it by the folds; derive it from the commits | Derived, in the same Raft entry. `key report`, the revocation records and v0.3.0 CAs read it, and it also has what no authority signs. |
+| Does a commit name its objects? | Hashes in the commit; none | None. The manifest is signed by the same key, and a reissue would be an event. |
+| How does an operator's emergency enter a signed log? | Beside the log; signed with the TLS key; unsigned | Unsigned, and only four restricting kinds. It moves the head, so no commit of the CA overtakes it. A TLS signature cannot be verified after its root is retired. |
+| Which keys does a reader trust? | A chain of delegations; the last signature only | The last: its hash covers the rest, and the lease's holder signs again after a key change. A leaked former key then signs nothing. |
+| Who replays after a fork? | The holder; the repository keeps the lost commits for any CA | The repository. A cache has no key, and two holders would each take the other's replay for a conflict. |
+| Where does a large commit go? | A second upload request; pieces made by the replica | Pieces of 512 KiB, so the client has one request. |
+| How does a cache hold objects? | A second download; its own mirror | The mirror, which keeps a point until a later manifest arrives or the repository has refused the held one. An index shows the loss while RRDP is still withheld. |
+| Parallel replacements (347) | Replicas ask each other; the command names the replicas that served | The names, checked at apply. A timeout cannot defeat that. |
+
+## What failed
+
+- **Identifying a decision by its commit's hash.** The model test (`internal/repo/log_property_test.go`) failed for 62 of 400 seeds. After a second recovery
+  the log had a decision and the fork had its replay, so that counted as a later change, and the write that had replaced it was skipped. Replays now carry the hash
+  of the origin. One seed of 400 still failed, where the fork had overruled the decision before it reached it; origins that wait for their replay are now no
+  conflict either. 1,100 seeds then passed.
+- **Saving the archive twice a second.** A cache that was killed right after a revocation had not saved it, and the script of 11 still failed. Each read now starts a round.
+- **Deleting the CAs' copies of the ledger.** A seed has no quarantines, so a recovery from before the upgrade would have lost them, as would any recovery while a
+  replica still runs v0.3.0. A CA now pushes its copy to the merge that a returning replica uses. That removed its own restoration and the need to take the lease back.
+
+Two lost branches that both changed one subject have no order: the one that returns first wins. Ordering them by time would bring back the clocks that the logs replace.
+
+## An emergency's path
+
+A lab of 14 nodes, with `strace -e inject=fsync,fdatasync:delay_exit=` attached to each. The time runs from the start of `rollover start --emergency` until a
+replica shows the old certificate as withdrawn. Serial fsyncs are the added time divided by the delay. The machine was running other tests.
+
+| | No delay | Delay | With it | Serial fsyncs | Raft entries |
+|---|---|---|---|---|---|
+| v0.3.0 | 0.46 to 0.63 s | 0.25 s | 5.35, 7.78, 8.24 s | 19 to 31 | 10 to 13; 6 to 11 with the delay |
+| One write per step | not measured | 0.3 s | 4.02, 4.12 s | about 12 | 3 |
+| And the leader sends while it syncs | 0.41 to 0.60 s | 0.25 s | 1.82, 2.11, 2.14 s | 5.6 to 6.9 | 3; once 4 without the delay |
+| The same | | 0.5 s | 3.35, 3.40, 3.72 s | 5.9 to 6.6 | 3 |
+
+The trace shows six: three entries, each with bbolt's two. The count is read after the withdrawal, so it can include the next entry.
+A log file with one fsync per entry would halve that. It was not built, because a replica must be able to return to v0.3.0 until format 4 starts.
+
+## What the next release can delete
+
+The repository needs no separate adapter for a member on v0.3.0: its publications and ledger entries pass the same observer and rules as a commit's, and revocation
+records derive from the ledger. Only these exist for that release: `/v1/roster`, a CA's use of `/v1/ledger/append`, `leaseState.FirstUnmerged`,
+`replacement_conflict.go`, `previous_notices.go` and the fallback in `PushEntries`. They need the replica's private state, so they are not a package.
