@@ -122,7 +122,7 @@ func TestRestartedRouterIgnoresViewReadBeforeItsStart(t *testing.T) {
 	heal := star.partitionNodes(scenario.ScopeRepository, caches[0])
 	star.rollKey("a")
 	star.rollKey("a", "--emergency")
-	restartBackup := star.crashNode(caches[1])
+	restartBackup, restartOtherBackup := star.crashNode(caches[1]), star.crashNode(caches[2])
 	star.crashNode("router:b")()
 	star.waitForRouter("b", "unsigned routes", func(status api.RouterStatus) bool {
 		require.Zero(t, status.View.KeyCount, "b uses a view that holds revoked keys")
@@ -131,6 +131,7 @@ func TestRestartedRouterIgnoresViewReadBeforeItsStart(t *testing.T) {
 	star.waitForBest(starUnsigned, "c")
 	heal()
 	restartBackup()
+	restartOtherBackup()
 	star.checkRecovery()
 }
 

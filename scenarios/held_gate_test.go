@@ -72,6 +72,7 @@ func TestRouterWithoutViewDoesNotHoldTheStageGate(t *testing.T) {
 	other := initLab(t, true)
 	restartRouter, restartCache := star.crashNode("router:c"), star.crashNode("cache:64502")
 	star.crashNode(star.FindNode("router:c").Caches[1])
+	star.crashNode(star.FindNode("router:c").Caches[2])
 	star.editConfig("cache:64502", "tal_file = ", fmt.Sprintf("tal_file = %q # ", other.ResolvePath(other.TALFile)))
 	restartCache()
 	restartRouter()

@@ -21,6 +21,8 @@ const (
 	_
 	// FeatureRelay lets a router reach its caches through the peer.
 	FeatureRelay
+	// FeatureAwaitsView asks a relay peer to send no route before the router's first ROUTE-REFRESH.
+	FeatureAwaitsView
 )
 
 // Has reports whether f contains all of features.

@@ -227,7 +227,13 @@ func (m *peerMachine) sendOpen(h *handshake) error {
 	}
 	m.prepareOpen(h)
 	m.openSent = h
-	m.workers.Go(func() { m.peer.sendEvent(peerEvent{eventOpenReceived, h, h.exchangeOpens()}) })
+	m.workers.Go(func() {
+		err := h.exchangeOpens()
+		if err == nil {
+			err = m.peer.waitForAdmission(h)
+		}
+		m.peer.sendEvent(peerEvent{eventOpenReceived, h, err})
+	})
 	return nil
 }
 

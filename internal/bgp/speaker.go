@@ -115,7 +115,7 @@ func (s *Speaker) identifyConnection(h *handshake, origin *source) {
 		h.closeConnection(err)
 		return
 	}
-	peer.sendEvent(peerEvent{kind: eventOpenReceived, handshake: h})
+	peer.sendEvent(peerEvent{eventOpenReceived, h, peer.waitForAdmission(h)})
 }
 
 // identifyPeer reads the OPEN of h and returns its peer. A fault that precedes the OPEN is recorded

@@ -171,7 +171,8 @@ func (p *plan) addNetwork(hostIndex int, network topology.Network, routers []top
 	m := p.inventory
 	asn := network.ASN
 	asnText := strconv.FormatUint(uint64(network.ASN), 10)
-	backup := p.backups[len(m.Networks)%backupCacheCount]
+	first := len(m.Networks) % backupCacheCount
+	backups := slices.Concat(p.backups[first:], p.backups[:first])
 	m.Networks = append(m.Networks, inventory.Network{
 		ASN: asn, PrefixFile: getNetworkFile(asn, "prefixes.txt"), PrefixCount: len(network.Prefixes),
 	})
@@ -195,9 +196,10 @@ func (p *plan) addNetwork(hostIndex int, network topology.Network, routers []top
 		})
 		if r.Signing {
 			node.SignedRouteEstimate = p.signedRouteCounts[r.Name]
-			node.Caches = []string{cache.ID, backup.ID}
-			p.connectNodes(node, cache, inventory.KindRTR)
-			p.connectNodes(node, backup, inventory.KindRTR)
+			for _, destination := range slices.Concat([]*inventory.Node{cache}, backups) {
+				node.Caches = append(node.Caches, destination.ID)
+				p.connectNodes(node, destination, inventory.KindRTR)
+			}
 			for _, authority := range authorities {
 				p.connectNodes(authority, node, inventory.KindActivation)
 			}

@@ -10,6 +10,7 @@ import (
 func (l *link) readMessages() error {
 	for {
 		messages, err := l.session.ReadMessages()
+		messages = l.takeRelayMessages(messages)
 		for err == nil && len(messages) > 0 {
 			count := 1
 			for count < len(messages) && messages[count].Type == messages[0].Type && messages[count].Subtype == messages[0].Subtype {

@@ -70,6 +70,7 @@ type link struct {
 	sender  *egress.Sender
 	// ended is closed when the session has closed and all of its input is committed.
 	ended       chan struct{}
+	relay       linkRelay
 	missingKeys *missingKeyExchange
 }
 
@@ -90,6 +91,7 @@ func (p *peer) getLink() *link { return p.sessions.Load().link }
 func (p *peer) LocalCapabilities() bgp.Capabilities {
 	r := p.router
 	families := p.config.getFamilies()
+	awaitsView := r.awaitsView() // It is read first, so that an offer without a view has the feature.
 	send, receive := p.getBGPsecOffer()
 	capabilities := bgp.Capabilities{
 		Families: families, BGPsecSend: send, BGPsecReceive: receive,
@@ -99,8 +101,11 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 		RestartFamilies:     families,
 		ForwardingPreserved: selectFamilies(r.kernel.isForwardingPreserved || p.sessions.Load().establishedCount > 0),
 	}
-	if !p.config.isRelayDisabled {
+	if p.offersRelay() {
 		capabilities.Features |= bgp.FeatureRelay
+	}
+	if awaitsView {
+		capabilities.Features |= bgp.FeatureAwaitsView
 	}
 	if r.config.BGPsec {
 		capabilities.Features |= bgp.FeatureBGPsecConfigured | bgp.FeaturePacked
@@ -112,7 +117,7 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 }
 
 func (p *peer) getBGPsecOffer() (send, receive familySet) {
-	if p.router.signing.getState().offersBGPsec {
+	if r := p.router; r.config.BGPsec && r.awaitsView() || r.signing.getState().offersBGPsec {
 		send = p.config.getFamilies()
 	}
 	if !p.fallback.isActive() {
@@ -129,12 +134,11 @@ func (p *peer) Serve(session *bgp.Session) error {
 	}
 	var writer sync.WaitGroup
 	writer.Go(func() {
-		select {
-		case <-p.router.advertising:
+		if current.waitUntilAdvertising() {
 			current.sender.Run(current.getEndOfRIBGate())
-		case <-session.Done():
 		}
 	})
+	writer.Go(current.runRelay)
 	writer.Go(current.exchangeMissingKeys)
 	session.Close(current.readMessages())
 	writer.Wait()
@@ -212,7 +216,7 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 	importPolicy, exportPolicy := p.bindPolicy()
 	r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) {
 		sender := r.egress.AddSender(tx, session, p.receiver.Source(), exportPolicy)
-		started = &link{p, session, sender, make(chan struct{}), newMissingKeyExchange()}
+		started = &link{p, session, sender, make(chan struct{}), p.newLinkRelay(session), newMissingKeyExchange()}
 		p.receiver.ExpectTable(session)
 		history := *p.sessions.Load()
 		history.link = started

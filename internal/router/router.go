@@ -32,6 +32,7 @@ import (
 	"pathseal.example/pathseal/internal/router/egress"
 	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/recorder"
+	"pathseal.example/pathseal/internal/router/relay/tunnel"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/signer"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -57,6 +58,7 @@ type router struct {
 	hasRunBefore    bool
 	originateWriter durable.TimeoutWriter
 	viewClient      *view.Client
+	relay           *tunnel.Service
 	views           *viewApplier
 	signing         *signingController
 	peers           peerSet
@@ -75,6 +77,8 @@ type router struct {
 	// missingKeys is nil before the first view, and stalledPeers before the first pass of refreshStalledPeers.
 	missingKeys  atomic.Pointer[missingKeyList]
 	stalledPeers atomic.Pointer[map[model.KeyID][]*peer]
+	// viewWaitEnded is closed when the starting router is ready to validate, or has waited long enough.
+	viewWaitEnded chan struct{}
 	// advertising is closed when the router may send routes.
 	advertising   chan struct{}
 	endOfRIBGates endOfRIBGates
@@ -122,10 +126,12 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 		daemon: process, logger: process.Logger, config: config, configPath: configPath, cycle: model.Cycle(config.Cycle),
 		table: rib.NewTable(), loaded: &loadedConfig{Config: &Config{}},
 		advertising: make(chan struct{}), endOfRIBGates: endOfRIBGates{byLink: map[*link]chan struct{}{}}, signals: newSignals(),
+		relay: tunnel.NewService(config.ASN), viewWaitEnded: make(chan struct{}),
 	}
 	r.viewClient = view.NewClient(view.Options{
 		Caches: config.Caches, ROASources: config.ROASources, NeedsKeys: config.BGPsec, StartedAt: clock.Now(),
 		Cycle: config.Cycle.Duration(), Credentials: process.Credentials, DataDirectory: config.DataDirectory.String(), Logger: r.logger,
+		Relay: r.relay, OnRelayStatus: r.applyRelayStatus,
 	})
 	r.ingress = ingress.NewPipeline(ingress.Options{
 		StoreHints: func(tx *rib.Tx, index rib.Index, hints []p256.Hint) { r.egress.StoreHints(tx, index, hints) },

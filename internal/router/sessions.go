@@ -14,20 +14,29 @@ import (
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
-// runSpeaker starts BGP once the router can sign or has waited long enough, and stops it when ctx ends.
+// runSpeaker starts BGP once the router can sign, has waited long enough or needs the relay, and stops it when ctx ends.
 func (r *router) runSpeaker(ctx context.Context) error {
 	startedAt := time.Now()
-	r.waitUntil(ctx, r.computeViewWait(), r.isReadyToValidate)
+	r.waitUntil(ctx, r.computeViewWait(), func() bool { return r.isReadyToValidate() || r.needsRelayToStart() })
 	if r.restarted && r.peers.findPeer(func(p *peer) bool { return p.config.BFD }) != nil {
 		// The BFD worker of a killed process may still run, and its AdminDown would end a new session.
 		clock.Sleep(ctx, bfd.ShutdownDelay*3/2-time.Since(startedAt))
 	}
-	r.egress.UpdateOrigins()
-	notify.Send(r.signals.monitor)
+	deadline := startedAt.Add(r.computeViewWait())
+	endViewWait := sync.OnceFunc(func() {
+		r.egress.UpdateOrigins()
+		notify.Send(r.signals.monitor)
+		close(r.viewWaitEnded)
+	})
+	if r.isReadyToValidate() || time.Until(deadline) <= 0 {
+		endViewWait()
+	}
 	defer r.stopSpeaker()
 	if err := r.startSpeaker(); err != nil {
 		return err
 	}
+	r.waitUntil(ctx, time.Until(deadline), r.isReadyToValidate)
+	endViewWait()
 	r.deferAdvertising(ctx)
 	for ctx.Err() == nil {
 		r.renegotiateSessions(ctx)
@@ -72,11 +81,14 @@ func (r *router) waitUntil(ctx context.Context, timeout time.Duration, condition
 	return true
 }
 
-// needsRenegotiation reports whether the session was opened with another BGPsec offer than today's.
+// needsRenegotiation reports whether the session was opened with another BGPsec or relay offer than today's.
 // A peer that offered no BGPsec has nothing to gain, and restarts the session itself when it does.
 // If both lacked a view, neither has seen an offer, and only FeatureBGPsecConfigured tells them from legacy routers.
 func (l *link) needsRenegotiation() bool {
 	session := l.session
+	if session.Remote.Features.Has(bgp.FeatureRelay) && session.Features.Has(bgp.FeatureRelay) != l.peer.offersRelay() {
+		return true
+	}
 	peerOffersBGPsec := session.Remote.BGPsecSend != familySet{} || session.Remote.BGPsecReceive != familySet{}
 	send, receive := l.peer.getBGPsecOffer()
 	mayPeerAwaitOffer := session.Local.BGPsecSend == familySet{} && session.Features.Has(bgp.FeatureBGPsecConfigured)

@@ -29,6 +29,17 @@ type CacheStatus struct {
 	// ROAOnly means that the cache cannot become the view. ROACount then counts its unexpired payloads.
 	ROAOnly  bool `json:"roa_only,omitempty"`
 	ROACount int  `json:"roa_count,omitempty"`
+	// Identity is the cache's TLS identity, if the router knows it.
+	Identity string `json:"identity,omitempty"`
+	// Relay is set while the router also tries to reach the cache through a peer. Connected and LastError describe the direct session.
+	Relay *RelayedSession `json:"relay,omitempty"`
+}
+
+// RelayedSession describes an RTR session through a BGP peer.
+type RelayedSession struct {
+	Peer      string `json:"peer"`
+	Connected bool   `json:"connected"`
+	LastError string `json:"last_error,omitempty"`
 }
 
 // FallbackKeyUnavailable is the Fallback.Reason of a router whose stale view lacks the key.

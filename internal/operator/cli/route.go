@@ -188,6 +188,9 @@ func showView(command *cobra.Command, router *fleet.Endpoint, _ []string) error 
 		}
 		for _, cache := range view.Caches {
 			output.addRow(cache.Address, formatYesNo(cache.Connected), formatYesNo(cache.Selected), cmp.Or(cache.LastError, emptyCell))
+			if relay := cache.Relay; relay != nil {
+				output.addRow("  through "+cmp.Or(relay.Peer, "no peer"), formatYesNo(relay.Connected), emptyCell, cmp.Or(relay.LastError, emptyCell))
+			}
 		}
 		addViewSources(output, view)
 	})

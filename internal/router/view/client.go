@@ -32,19 +32,23 @@ type Options struct {
 	// DataDirectory, if set, holds the revocation records and the withdrawn keys across restarts.
 	DataDirectory string
 	Logger        *slog.Logger
+	// Relay, if set, requires OnRelayStatus, which follows each change of Client.GetRelayStatus.
+	Relay         Relay
+	OnRelayStatus func()
 }
 
 // Client maintains a router's view. It is safe for concurrent use.
 type Client struct {
-	options       Options
-	verifier      attestationVerifier
-	current       atomic.Pointer[View]
-	changed       chan struct{}
-	probesChanged chan struct{}
-	cachesChanged chan struct{}
-	saveRequested chan struct{}
-	stateFile     *stateFile // nil without a data directory
-	timer         *time.Timer
+	options           Options
+	verifier          attestationVerifier
+	current           atomic.Pointer[View]
+	changed           chan struct{}
+	probesChanged     chan struct{}
+	cachesChanged     chan struct{}
+	saveRequested     chan struct{}
+	identitiesChanged chan struct{}
+	stateFile         *stateFile // nil without a data directory
+	timer             *time.Timer
 
 	mutex       sync.Mutex
 	sessions    []*cacheSession // in configured order
@@ -52,22 +56,28 @@ type Client struct {
 	probes      []api.Probe
 	countProbes []api.Probe
 	report      *api.RouterReport
+	relay       relayState
+	// identities is identityFile.Identities.
+	identities map[string]identity.Identity
 }
 
 // NewClient returns a client that connects when Run is called.
 func NewClient(options Options) *Client {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	client := &Client{
-		options:       options,
-		verifier:      attestationVerifier{credentials: options.Credentials},
-		changed:       make(chan struct{}, 1),
-		probesChanged: make(chan struct{}, 1),
-		cachesChanged: make(chan struct{}, 1),
-		saveRequested: make(chan struct{}, 1),
-		timer:         time.NewTimer(options.Cycle),
-		selector:      selector{cycle: model.Cycle(options.Cycle), startedAt: options.StartedAt, needsKeys: options.NeedsKeys},
+		options:           options,
+		verifier:          attestationVerifier{credentials: options.Credentials},
+		changed:           make(chan struct{}, 1),
+		probesChanged:     make(chan struct{}, 1),
+		cachesChanged:     make(chan struct{}, 1),
+		saveRequested:     make(chan struct{}, 1),
+		identitiesChanged: make(chan struct{}, 1),
+		relay:             relayState{changed: make(chan struct{}, 1)},
+		timer:             time.NewTimer(options.Cycle),
+		selector:          selector{cycle: model.Cycle(options.Cycle), startedAt: options.StartedAt, needsKeys: options.NeedsKeys},
 	}
 	client.loadState()
+	client.loadIdentities()
 	client.SetCaches(options.Caches, options.ROASources...)
 	return client
 }
@@ -85,6 +95,10 @@ func (c *Client) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { c.saveState(ctx) })
+	if c.options.Relay != nil {
+		group.Go(func() { c.superviseRelay(ctx) })
+		group.Go(func() { c.saveIdentities(ctx) })
+	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -151,7 +165,7 @@ func (c *Client) Report(report api.RouterReport) {
 	isUrgent := c.report != nil &&
 		(c.report.Position != report.Position || api.NewEmergencyWaves(c.probes).HasNewZeroAnswer(c.report.Answers, report.Answers))
 	c.report = &report
-	for _, session := range c.sessions {
+	for _, session := range c.listSessions() {
 		session.rtrClient.SetReport(c.report)
 		if isUrgent {
 			session.rtrClient.ExpediteReport()
@@ -164,9 +178,11 @@ func (c *Client) Report(report api.RouterReport) {
 func (c *Client) RequestRefresh() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, session := range c.sessions {
+	for _, session := range c.listSessions() {
 		session.rtrClient.RequestRefresh()
 	}
+	c.relay.isPingDue = true
+	c.notifySupervisor()
 }
 
 // RequestQuery asks every standard cache for a new End of Data, without blocking.
@@ -182,10 +198,11 @@ func (c *Client) RequestQuery() {
 func (c *Client) SetCaches(caches []CacheConfig, roaSources ...ROASourceConfig) {
 	var configs []sessionConfig
 	for _, cache := range caches {
-		configs = append(configs, sessionConfig{CacheConfig{cache.Address, cmp.Or(cache.Transport, TransportTLS)}, false})
+		cache.Transport = cmp.Or(cache.Transport, TransportTLS)
+		configs = append(configs, sessionConfig{cache, false})
 	}
 	for _, roaSource := range roaSources {
-		configs = append(configs, sessionConfig{CacheConfig{roaSource.Address, TransportTCP}, true})
+		configs = append(configs, sessionConfig{CacheConfig{Address: roaSource.Address, Transport: TransportTCP}, true})
 	}
 	if isOrphaned := c.replaceSessions(configs); isOrphaned {
 		c.RequestRefresh()
@@ -208,14 +225,18 @@ func (c *Client) replaceSessions(caches []sessionConfig) (isOrphaned bool) {
 			session = newCacheSession(c, cache)
 		}
 		c.sessions = append(c.sessions, session)
-		sources = append(sources, &session.source)
+		sources = append(sources, session.source)
 	}
 	c.selector.replaceSources(sources, clock.Now())
 	for _, session := range removed {
 		if session.cancel != nil {
 			session.cancel()
 		}
+		if session.relayed != nil {
+			session.relayed.cancel()
+		}
 	}
+	c.forgetIdentities()
 	c.updateView()
 	c.updateProbes()
 	return c.selector.isOrphaned()
@@ -235,8 +256,17 @@ func (c *Client) listStatuses(isROASource bool) (statuses []api.CacheStatus) {
 			continue
 		}
 		status := api.CacheStatus{Address: session.config.Address, Connected: session.connected, LastError: session.lastError,
-			Selected: c.selector.selected == &session.source, ROAOnly: c.selector.isROAOnly(&session.source)}
-		if table := c.selector.getOwnROAs(&session.source, clock.Now()); table != nil {
+			Selected: c.selector.selected == session.source, ROAOnly: c.selector.isROAOnly(session.source)}
+		if cache, isKnown := c.identities[session.address]; isKnown && !session.isPlainTCP {
+			status.Identity = cache.String()
+		}
+		if session.connected && session.rtrClient.IsOverdue() && session.relayed != nil {
+			status.Connected, status.LastError = false, "the cache does not answer"
+		}
+		if relayed := session.relayed; relayed != nil {
+			status.Relay = &api.RelayedSession{Peer: relayed.relayPeer, Connected: relayed.connected, LastError: relayed.lastError}
+		}
+		if table := c.selector.getOwnROAs(session.source, clock.Now()); table != nil {
 			status.ROACount = table.Len()
 		}
 		statuses = append(statuses, status)
@@ -250,6 +280,7 @@ func (c *Client) updateView() {
 	previousOrigins := c.selector.origins
 	c.selector.updateView(now)
 	c.timer.Reset(c.selector.computeTimerDelay(now))
+	c.notifySupervisor()
 	previousView := c.current.Swap(c.selector.view)
 	if previousOrigins != c.selector.origins || previousView != c.selector.view {
 		notify.Send(c.changed)
@@ -260,7 +291,7 @@ func (c *Client) updateView() {
 // updateProbes requires c.mutex.
 func (c *Client) updateProbes() {
 	var union []api.Probe
-	for _, session := range c.sessions {
+	for _, session := range c.listSessions() {
 		union = sortedset.Union(union, session.probes, rtr.CompareProbes)
 	}
 	var countProbes []api.Probe
@@ -275,5 +306,7 @@ func (c *Client) updateProbes() {
 	if !slices.Equal(probes, c.probes) || !slices.Equal(countProbes, c.countProbes) {
 		c.probes, c.countProbes = probes, countProbes
 		notify.Send(c.probesChanged)
+		c.relay.probeVersion++
+		c.notifySupervisor()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -13,9 +14,9 @@ import (
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
-// cacheSession is the rtr.Handler of one configured cache. Client.mutex protects its mutable fields.
+// cacheSession is the rtr.Handler of a direct or a relayed session with a configured cache. Client.mutex protects its mutable fields.
 type cacheSession struct {
-	source
+	*source
 	owner     *Client
 	config    sessionConfig
 	rtrClient *rtr.Client
@@ -23,6 +24,11 @@ type cacheSession struct {
 	connected bool
 	lastError string
 	probes    []api.Probe
+	// latest is the session's own data, or nil since its latest failure.
+	latest *rtr.Update
+	// relayed is the relayed session of a direct one, if any, and direct the reverse. relayPeer names the peer of the latest attempt.
+	relayed, direct *cacheSession
+	relayPeer       string
 	// The remaining fields belong to the goroutine of rtrClient.
 	appliedTrustUpdate []byte
 	receivedRecords    []*revocation.Record
@@ -36,14 +42,20 @@ type sessionConfig struct {
 }
 
 func newCacheSession(owner *Client, config sessionConfig) *cacheSession {
-	session := &cacheSession{owner: owner, config: config}
+	session := &cacheSession{source: &source{}, owner: owner, config: config}
 	session.address = config.Address
 	session.isROASource = config.isROASource
 	session.isPlainTCP = config.Transport == TransportTCP
-	session.rtrClient = rtr.NewClient(rtr.ClientOptions{Address: config.Address, PlainTCP: session.isPlainTCP, ROAOnly: config.isROASource,
-		Credentials: owner.options.Credentials, Cycle: owner.options.Cycle, Handler: session, Revocations: session})
+	options := session.createClientOptions()
+	options.Identity, options.OnOverdueChange = config.getIdentity(), owner.notifySupervisor
+	session.rtrClient = rtr.NewClient(options)
 	session.rtrClient.SetReport(owner.report)
 	return session
+}
+
+func (s *cacheSession) createClientOptions() rtr.ClientOptions {
+	return rtr.ClientOptions{Address: s.address, PlainTCP: s.isPlainTCP, ROAOnly: s.isROASource,
+		Credentials: s.owner.options.Credentials, Cycle: s.owner.options.Cycle, Handler: s, Revocations: s}
 }
 
 // VerifyAttestation implements rtr.Handler.
@@ -68,11 +80,12 @@ func (s *cacheSession) storeUpdate(update *rtr.Update) {
 	s.owner.mutex.Lock()
 	defer s.owner.mutex.Unlock()
 	update.ROAs = s.owner.selector.findEqualROAs(update.ROAs)
-	if s.update == nil {
-		s.owner.options.Logger.Info("cache synchronized", "cache", s.config.Address, "attested", update.Extended)
+	if s.latest == nil {
+		s.owner.options.Logger.Info("cache synchronized", "cache", s.config.Address, "attested", update.Extended, "relay", s.relayPeer)
 	}
 	s.storeRecords()
-	s.update = update
+	s.setUpdate(update)
+	s.owner.relay.heardAt = clock.Now()
 	s.connected = true
 	s.lastError = ""
 	s.hasFailed = false
@@ -87,6 +100,7 @@ func (s *cacheSession) HandleProbes(probes []api.Probe) {
 	s.owner.mutex.Lock()
 	defer s.owner.mutex.Unlock()
 	s.probes = probes
+	s.owner.relay.heardAt = clock.Now()
 	s.owner.updateProbes()
 }
 
@@ -95,10 +109,10 @@ func (s *cacheSession) HandleError(err error, connected bool) {
 	s.owner.mutex.Lock()
 	defer s.owner.mutex.Unlock()
 	if s.lastError == "" {
-		s.owner.options.Logger.Warn("cache unavailable", "cache", s.config.Address, "error", err)
+		s.owner.options.Logger.Warn("cache unavailable", "cache", s.config.Address, "relay", s.relayPeer, "error", err)
 	}
 	s.storeRecords()
-	s.update = nil
+	s.setUpdate(nil)
 	s.connected = connected
 	s.lastError = err.Error()
 	s.hasFailed = true

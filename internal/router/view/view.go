@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
@@ -28,6 +29,8 @@ type CacheConfig struct {
 	Address string `toml:"address"`
 	// Transport is "tls" (the default) or "tcp", which is standard RTR.
 	Transport string `toml:"transport,omitempty"`
+	// Identity, if set, is the URI of the only TLS identity that is accepted from the cache.
+	Identity string `toml:"identity,omitempty"`
 }
 
 // Validate checks the address and the transport.
@@ -35,7 +38,17 @@ func (c CacheConfig) Validate() error {
 	if c.Transport != "" && c.Transport != TransportTLS && c.Transport != TransportTCP {
 		return fmt.Errorf("cache transport %q is invalid: expected %q or %q", c.Transport, TransportTLS, TransportTCP)
 	}
+	if c.Identity != "" && (c.Transport == TransportTCP || c.getIdentity().Role != identity.RoleCache) {
+		return fmt.Errorf("cache identity %.200q is invalid: expected pathseal://federation/cache/NAME or pathseal://asNUMBER/cache/NAME, "+
+			"and the transport %q", c.Identity, TransportTLS)
+	}
 	return daemon.ValidateAddress("cache address", c.Address)
+}
+
+// getIdentity returns the zero value unless Identity is valid.
+func (c CacheConfig) getIdentity() identity.Identity {
+	parsed, _ := identity.Parse(c.Identity)
+	return parsed
 }
 
 // Key is a router key of a view.

@@ -1,6 +1,7 @@
 package rtr
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,7 +11,6 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
-	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/pace"
 	"pathseal.example/pathseal/internal/base/retry"
@@ -51,6 +51,12 @@ type ClientOptions struct {
 	Handler     Handler
 	// Revocations, if set, is called like Handler.
 	Revocations RevocationReceiver
+	// Identity, unless zero, is the only server that is accepted.
+	Identity identity.Identity
+	// DialRelay, if set, replaces the TCP connection to Address. It must not block.
+	DialRelay func() (net.Conn, error)
+	// OnOverdueChange, if set, follows each change of Client.IsOverdue. It must neither block nor call the Client.
+	OnOverdueChange func()
 }
 
 // Client mirrors one cache. It queries periodically and on Serial Notify, and reconnects after failures.
@@ -61,6 +67,12 @@ type Client struct {
 	refreshPending chan struct{}
 	isQueryPending atomic.Bool
 	reportPacer    *pace.Pacer
+	watchdog       watchdog
+	ping           pingRequest
+	server         atomic.Pointer[identity.Identity]
+	offeredBase    atomic.Pointer[Update]
+	// timeout limits the handshake, each write and each pause within a response.
+	timeout time.Duration
 	// base is the Update from which the next Serial Query starts, or nil.
 	base *Update
 	// refreshDelay follows a successful query, and retryDelay a failed one.
@@ -72,7 +84,8 @@ type Client struct {
 func NewClient(options ClientOptions) *Client {
 	delay := model.Cycle(options.Cycle).PollInterval()
 	return &Client{options: options, reportChanged: make(chan struct{}, 1), refreshPending: make(chan struct{}, 1),
-		refreshDelay: delay, retryDelay: delay, reportPacer: pace.NewPacer(expeditedReportCount, expeditedReportInterval)}
+		refreshDelay: delay, retryDelay: delay, reportPacer: pace.NewPacer(expeditedReportCount, expeditedReportInterval),
+		watchdog: watchdog{timeout: model.Cycle(options.Cycle).OverdueTimeout(), onChange: options.OnOverdueChange}}
 }
 
 // setBase records a complete transfer, and adopts the Refresh and Retry Intervals of a standard cache.
@@ -113,7 +126,10 @@ func (c *Client) RequestQuery() { c.isQueryPending.Store(true) }
 // Run keeps a session open until ctx ends.
 func (c *Client) Run(ctx context.Context) {
 	backOff := retry.NewBackOff(min(model.Cycle(c.options.Cycle).PollInterval(), 5*time.Second))
-	for ctx.Err() == nil {
+	for startedAt := time.Now(); ctx.Err() == nil; {
+		c.adjustTimeout(time.Since(startedAt))
+		startedAt = time.Now()
+		c.base = cmp.Or(c.offeredBase.Swap(nil), c.base)
 		previous := c.base
 		err := c.runSession(ctx, latestVersion)
 		if hasCode(err, CodeUnsupportedVersion) {
@@ -139,7 +155,6 @@ func (c *Client) Run(ctx context.Context) {
 
 func (c *Client) runSession(ctx context.Context, version uint8) error {
 	credentials := c.options.Credentials
-	timeout := computeTimeout(c.options.Cycle)
 	if !c.options.PlainTCP && credentials == nil {
 		return errors.New(`transport "tls" requires a [tls] table`)
 	}
@@ -147,23 +162,25 @@ func (c *Client) runSession(ctx context.Context, version uint8) error {
 	defer group.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	socket, err := host.Dial(ctx, &net.Dialer{Timeout: timeout}, c.options.Address)
+	socket, err := c.dialCache(ctx)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	connection := net.Conn(socket)
+	connection := socket
 	if !c.options.PlainTCP {
-		tlsConfig := credentials.NewClientConfig(func(server identity.Identity) bool {
-			return server.Role == identity.RoleCache && (server.IsFederation() || server.ASN == credentials.Identity().ASN)
-		})
+		tlsConfig := credentials.NewClientConfig(c.acceptServer)
 		tlsConfig.NextProtos = []string{ExtensionProtocol, previousProtocol}
 		connection = tls.Client(socket, tlsConfig)
 	}
-	transport, err := openStream(ctx, connection, credentials, timeout)
+	transport, err := openStream(ctx, connection, credentials, c.timeout)
 	if err != nil {
 		return err
 	}
+	if server, err := identity.FromConnection(transport.tlsState); err == nil {
+		c.server.Store(&server)
+	}
+	transport.watchdog = &c.watchdog
 	session := &clientSession{stream: transport, client: c, version: version}
 	if session.extended {
 		group.Go(func() { cancel(session.sendReports(ctx)) })

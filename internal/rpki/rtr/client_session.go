@@ -131,9 +131,7 @@ func (s *clientSession) receiveTransfer(pending *transfer) (*Update, error) {
 // waitForNotify returns nil after a Serial Notify or at deadline.
 func (s *clientSession) waitForNotify(deadline time.Time) error {
 	for !s.notified {
-		s.readTimeout = time.Until(deadline)
-		_, err := s.input.Peek(1)
-		s.readTimeout = s.writeTimeout
+		err := s.waitForInput(deadline)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			return nil
 		} else if err != nil {

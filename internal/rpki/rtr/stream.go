@@ -28,6 +28,9 @@ type stream struct {
 	writeTimeout time.Duration
 	// readTimeout limits each read from the connection.
 	readTimeout time.Duration
+	// isIdle means that the peer owes no input, and that the reader has set the deadline. watchdog, if set, times all other reads.
+	isIdle   bool
+	watchdog *watchdog
 }
 
 // openStream completes the handshake if connection is a *tls.Conn.
@@ -57,7 +60,18 @@ func (s *stream) hasLatestExtensions() bool {
 }
 
 // Read implements io.Reader for the buffered input.
-func (s *stream) Read(buffer []byte) (int, error) {
+func (s *stream) Read(buffer []byte) (length int, err error) {
+	if s.isIdle {
+		return s.connection.Read(buffer)
+	}
+	if s.watchdog != nil {
+		s.watchdog.beginWait()
+		defer func() {
+			if length > 0 {
+				s.watchdog.endWait()
+			}
+		}()
+	}
 	if err := s.connection.SetReadDeadline(time.Now().Add(s.readTimeout)); err != nil {
 		return 0, err
 	}

@@ -170,9 +170,9 @@ func TestPowerLossCannotEraseACause(t *testing.T) {
 
 func TestCutOffRouterExemptsOnlyADowngrade(t *testing.T) {
 	downgrade := newAnnouncement("r2", model.RouteValid, model.RouteUnsigned)
-	cutOffReceiver := func(l *testLab) { l.addPartition(50, 2000, scopeCacheRouter, "router:r3"); l.cutOffRouter(50) }
+	cutOffReceiver := func(l *testLab) { l.addPartition(50, 2000, scopeView, "router:r3"); l.cutOffRouter(50) }
 	downgradeUpstream := func(l *testLab) {
-		l.addPartition(50, 2000, scopeCacheRouter, "router:r2")
+		l.addPartition(50, 2000, scopeView, "router:r2")
 		l.addChange("r2", 300, newAnnouncement("r1", model.RouteValid, model.RouteUnsigned))
 	}
 	addPendingRoute := func(l *testLab, hasPredecessor bool) {
@@ -186,7 +186,7 @@ func TestCutOffRouterExemptsOnlyADowngrade(t *testing.T) {
 		{"downgrade at it", "router_cut_off", func(l *testLab) { cutOffReceiver(l); l.addChange("r3", 300, downgrade) }},
 		{"downgrade although it has every key", "P2: valid to unsigned", func(l *testLab) {
 			l.stageNewKey()
-			l.addPartition(110, 190, scopeCacheRouter, "router:r3")
+			l.addPartition(110, 190, scopeView, "router:r3")
 			l.addChange("r3", 150, downgrade)
 		}},
 		{"session restart at it", "router_cut_off", func(l *testLab) { cutOffReceiver(l); l.resetSession(300) }},

@@ -109,10 +109,11 @@ func (h *History) ReachedQuorum(id string, start, end time.Time) bool {
 	return replicaCount > len(h.replicas)/2
 }
 
-// wasReachable reports whether one of the router's caches connected it to a repository quorum from start to end.
+// wasReachable reports whether one of the router's caches connected it, directly or through
+// the relay, to a repository quorum from start to end.
 func (h *History) wasReachable(router *inventory.Node, start, end time.Time) bool {
 	return !h.labDown.overlapsPeriod(start, end) && slices.ContainsFunc(router.Caches, func(cache string) bool {
-		return !h.wasCut(router.ID, cache, scopeCacheRouter, start, end) && h.ReachedQuorum(cache, start, end)
+		return h.ReachedQuorum(cache, start, end) && h.hadPathToCache(router, cache, start, end)
 	})
 }
 
@@ -155,7 +156,7 @@ func (h *History) iterateFaultSegments(yield func(Interval, *History) bool) {
 	for index := 1; index < len(bounds); index++ {
 		start, end := bounds[index-1], bounds[index]
 		segment := History{
-			Fabric: h.Fabric,
+			Fabric: h.Fabric, requestIndex: h.requestIndex,
 			faults: slices.DeleteFunc(slices.Clone(h.faults), func(f *fault) bool { return f.Start.After(start) || f.End.Before(end) }),
 		}
 		if !yield(Interval{start, end}, &segment) {

@@ -40,13 +40,14 @@ func newTestInventory() *inventory.Inventory {
 			ID: "router:" + name, Role: identity.RoleRouter, Name: name, ASN: asn, Signing: asn < 4,
 			Caches: []string{fmt.Sprint("cache:", asn), "cache:backup-0"},
 		})
+		m.Nodes = append(m.Nodes, &inventory.Node{ID: fmt.Sprint("cache:", asn), Role: identity.RoleCache, ASN: asn})
 		if asn > 1 {
 			m.Relationships = append(m.Relationships, inventory.Relationship{A: asn, B: asn - 1})
 			m.Links = append(m.Links, inventory.Link{RouterA: name, RouterB: fmt.Sprint("r", asn-1)})
 			m.Nodes = append(m.Nodes, &inventory.Node{ID: fmt.Sprint("replica:", asn-2), Role: identity.RoleRepo})
 		}
 	}
-	m.Nodes = append(m.Nodes, &inventory.Node{ID: "ca:2", Role: identity.RoleCA, ASN: 2})
+	m.Nodes = append(m.Nodes, &inventory.Node{ID: "ca:2", Role: identity.RoleCA, ASN: 2}, &inventory.Node{ID: "cache:backup-0", Role: identity.RoleCache})
 	return m
 }
 

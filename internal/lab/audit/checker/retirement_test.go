@@ -22,7 +22,7 @@ func (l *testLab) retireUsedKey(previousState model.RouteState) *api.KeyEvent {
 }
 
 func TestRouteUnderRetiredKey(t *testing.T) {
-	skipRouter := func(l *testLab) { l.addPartition(100, 400, scopeCacheRouter, "router:r2") }
+	skipRouter := func(l *testLab) { l.addPartition(100, 400, scopeView, "router:r2") }
 	runLogCases(t, []logCase{
 		{"drain skipped a router", "router_cut_off", func(l *testLab) {
 			skipRouter(l)
@@ -123,7 +123,7 @@ func TestLossUnderRetiredKeyIsExemptOnlyIfUnavoidable(t *testing.T) {
 			}},
 			{"revocation arrived at the limit", reason.String(), func(l *testLab) {
 				endDrain(l)
-				l.addPartition(300, 460, scopeCacheRouter, "router:r3")
+				l.addPartition(300, 460, scopeView, "router:r3")
 				l.revokeUsedKeyAndDropAfter(310, 150)
 			}},
 		})
@@ -134,7 +134,7 @@ func TestOnlyAStaleViewAsOldAsAManifestMayLackAKey(t *testing.T) {
 	removeKey := func(lifetime time.Duration) func(*testLab) {
 		return func(l *testLab) {
 			l.evidence.ManifestLifetimes = map[uint32]time.Duration{l.newKey.ASN: lifetime}
-			l.addPartition(102, 2000, scopeCacheRouter, "router:r3")
+			l.addPartition(102, 2000, scopeView, "router:r3")
 			l.stageNewKey()
 			l.cutOffRouter(101)
 			view := l.addView(701, nil, l.newKey)

@@ -96,7 +96,7 @@ func TestEmergencyMeetsItsDeadlines(t *testing.T) {
 func TestStatusAPIClaimsNoMoreThanIsTrue(t *testing.T) {
 	showRouter := func(second int, state string, validRouteCount int) func(*testLab) {
 		return func(l *testLab) {
-			l.addPartition(100, 2000, scopeCacheRouter, "router:r3")
+			l.addPartition(100, 2000, scopeView, "router:r3")
 			l.cutOffRouter(100)
 			l.addStatus(second, inventory.StatusRecord{Node: "router:r3", ViewState: state, ValidRouteCount: validRouteCount})
 		}

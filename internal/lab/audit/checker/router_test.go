@@ -108,7 +108,7 @@ func TestP2(t *testing.T) {
 		}},
 		{"no staging gate", "P2: before it reached", func(l *testLab) { l.dropRoute(102, l.newKey, model.RoutePending, transition.CauseUpdate) }},
 		{"staging skipped this router", "P2: before it reached", func(l *testLab) {
-			l.addPartition(50, 2000, scopeCacheRouter, "router:r3")
+			l.addPartition(50, 2000, scopeView, "router:r3")
 			l.cutOffRouter(50)
 			l.dropRoute(300, l.newKey, model.RoutePending, transition.CauseUpdate)
 		}},
@@ -122,7 +122,7 @@ func TestP2(t *testing.T) {
 		{"emergency with a stalled drain", "emergency", func(l *testLab) { l.revokeAfterDrain(api.DrainStalled) }},
 		{"emergency without all reports", "emergency", func(l *testLab) { l.revokeAfterDrain(api.DrainComplete).NonReportingCount = 1 }},
 		{"emergency with a complete drain and a fault", "emergency", func(l *testLab) {
-			l.addPartition(105, 115, scopeCacheRouter, "router:r2")
+			l.addPartition(105, 115, scopeView, "router:r2")
 			l.revokeAfterDrain(api.DrainComplete)
 		}},
 		{"emergency of another key", "P2: while it was in use", func(l *testLab) {
@@ -134,7 +134,7 @@ func TestP2(t *testing.T) {
 			l.revokeUsedKey(110)
 		}},
 		{"drain skipped a router without caches", "P2: while it was in use", func(l *testLab) {
-			l.addPartition(100, 400, scopeCacheRouter, "router:r2")
+			l.addPartition(100, 400, scopeView, "router:r2")
 			l.revokeUsedKey(310)
 		}},
 		{"drain skipped an isolated router", "P2: while it was in use", func(l *testLab) {
@@ -179,7 +179,7 @@ func TestP2(t *testing.T) {
 		{"peer partitioned", "router_fault", func(l *testLab) { l.addPartition(110, 130, scopeAll, "router:r2"); l.resetSession(120) }},
 		{"unrelated faults", "P2: session with r2", func(l *testLab) {
 			l.addPartition(110, 130, scopeAll, "router:r2", "router:r3")
-			l.addPartition(110, 130, scopeCacheRouter, "router:r2")
+			l.addPartition(110, 130, scopeView, "router:r2")
 			l.addFault(110, 130, inventory.FaultRecord{Type: faultCrash, Nodes: []string{"router:r1", "replica:0"}})
 			l.resetSession(120)
 		}},
@@ -229,15 +229,19 @@ func TestP4(t *testing.T) {
 		{"on time", "", purgeAt(309)},
 		{"late", "P4: flagged fresh", purgeAt(312)},
 		{"never", "P4: flagged fresh", (*testLab).useRevokedKey},
-		{"router cut off", "router_cut_off", isolateStaleRouter(scopeCacheRouter, 2000, "router:r3")},
+		{"router cut off", "router_cut_off", isolateStaleRouter(scopeView, 2000, "router:r3")},
+		{"router that has only the relay", "P4: could reach", isolateStaleRouter(scopeCacheRouter, 2000, "router:r3")},
+		{"chain of relays", "P4: could reach", isolateStaleRouter(scopeCacheRouter, 2000, "router:r3", "router:r2")},
+		{"no relay with a cache", "router_cut_off", isolateStaleRouter(scopeCacheRouter, 2000, "router:r3", "router:r2", "router:r1")},
+		{"relays with only their own caches", "router_cut_off", isolateStaleRouter(scopeCacheRouter, 2000, "cache:3", "cache:backup-0")},
 		{"both caches cut off", "router_cut_off", isolateStaleRouter(scopeRepository, 2000, "cache:3", "cache:backup-0", "replica:0")},
 		{"one cache cut off", "P4: could reach", isolateStaleRouter(scopeRepository, 2000, "cache:3")},
 		{"minority of replicas cut off", "P4: could reach", isolateStaleRouter(scopeRepository, 2000, "replica:0")},
-		{"stale long after healing", "P4: could reach", isolateStaleRouter(scopeCacheRouter, 500, "router:r3")},
+		{"stale long after healing", "P4: could reach", isolateStaleRouter(scopeView, 500, "router:r3")},
 		{"stale flag missing", "P4: not flagged stale", func(l *testLab) {
 			l.addFault(0, 101, inventory.FaultRecord{Type: inventory.FaultTypeDown})
 			l.cutOffAt["r3"] = 100
-			l.addPartition(100, 2000, scopeCacheRouter, "router:r3")
+			l.addPartition(100, 2000, scopeView, "router:r3")
 		}},
 		{"paused router cannot flag", "", func(l *testLab) {
 			l.cutOffAt["r3"] = 100
@@ -256,7 +260,7 @@ func TestP4(t *testing.T) {
 func TestCutOffRoutesAreCountedSeparately(t *testing.T) {
 	lab := newTestLab()
 	lab.endAt = 520
-	isolateStaleRouter(scopeCacheRouter, 500, "router:r3")(lab)
+	isolateStaleRouter(scopeView, 500, "router:r3")(lab)
 	lab.addView(510, []*testKey{lab.newKey}, lab.oldKey)
 	lab.addEvent(510, transition.KindKeyUsage, transition.Event{Key: lab.oldKey.KeyID})
 	lab.dropRoute(510, lab.oldKey, model.RouteInvalid, transition.CauseKeyRemoved)

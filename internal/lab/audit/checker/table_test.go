@@ -101,12 +101,12 @@ func TestTables(t *testing.T) {
 		}},
 		{"a cut-off router has the route unsigned", "router_cut_off", func(l *testLab, routes testTables) {
 			l.cutOffAt["r3"] = 50
-			l.addPartition(50, 2000, scopeCacheRouter, "router:r3")
+			l.addPartition(50, 2000, scopeView, "router:r3")
 			routes["r3"].State = model.RouteUnsigned
 		}},
 		{"a cut-off router lacks the route", "P5: valley-free path", func(l *testLab, routes testTables) {
 			l.cutOffAt["r3"] = 50
-			l.addPartition(50, 2000, scopeCacheRouter, "router:r3")
+			l.addPartition(50, 2000, scopeView, "router:r3")
 			delete(routes, "r3")
 			delete(routes, "r4")
 		}},

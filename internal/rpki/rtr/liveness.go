@@ -1,0 +1,155 @@
+package rtr
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/host"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// minRelayedTimeout replaces computeTimeout in a relayed session, so that a relay which stalls is soon replaced.
+// It doubles with each failure, so that a slow one still succeeds.
+const minRelayedTimeout = time.Second
+
+// maxCountedRoundTrip limits how far a slow connection attempt extends model.Cycle.OverdueTimeout.
+const maxCountedRoundTrip = 500 * time.Millisecond
+
+// watchdog tells whether a cache is overdue: the client has waited for a connection or for a part of a response
+// for model.Cycle.OverdueTimeout and three round trips. A failed session does not end the wait.
+type watchdog struct {
+	timeout  time.Duration
+	onChange func()
+
+	mutex     sync.Mutex
+	roundTrip time.Duration
+	// timer is nil unless the client waits.
+	timer     *time.Timer
+	isOverdue bool
+}
+
+func (w *watchdog) beginWait() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.timer != nil || w.onChange == nil {
+		return
+	}
+	var timer *time.Timer
+	timer = time.AfterFunc(w.timeout+3*w.roundTrip, func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if w.timer == timer {
+			w.isOverdue = true
+			w.onChange()
+		}
+	})
+	w.timer = timer
+}
+
+func (w *watchdog) endWait() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.timer != nil {
+		w.timer.Stop()
+	}
+	if w.isOverdue {
+		w.onChange()
+	}
+	w.timer, w.isOverdue = nil, false
+}
+
+// IsOverdue reports whether the cache has failed, or is silent although it owes an answer. It requires ClientOptions.OnOverdueChange.
+func (c *Client) IsOverdue() bool {
+	c.watchdog.mutex.Lock()
+	defer c.watchdog.mutex.Unlock()
+	return c.watchdog.isOverdue
+}
+
+func (c *Client) dialCache(ctx context.Context) (net.Conn, error) {
+	if c.options.DialRelay != nil {
+		return c.options.DialRelay()
+	}
+	c.watchdog.beginWait()
+	startedAt := time.Now()
+	socket, err := host.Dial(ctx, &net.Dialer{Timeout: c.timeout}, c.options.Address)
+	if err != nil {
+		return nil, err
+	}
+	c.watchdog.mutex.Lock()
+	defer c.watchdog.mutex.Unlock()
+	c.watchdog.roundTrip = min(time.Since(startedAt), maxCountedRoundTrip)
+	return socket, nil
+}
+
+// adjustTimeout sets the timeout of the session after one that lasted for duration.
+func (c *Client) adjustTimeout(duration time.Duration) {
+	limit := computeTimeout(c.options.Cycle)
+	switch {
+	case c.options.DialRelay == nil:
+		c.timeout = limit
+	case c.timeout == 0 || duration > 2*limit:
+		c.timeout = minRelayedTimeout
+	case duration >= c.timeout:
+		c.timeout = min(2*c.timeout, limit)
+	}
+}
+
+// acceptServer reports whether server may be the client's cache.
+func (c *Client) acceptServer(server identity.Identity) bool {
+	expected := c.options.Identity
+	return server.Role == identity.RoleCache && (server.IsFederation() || server.ASN == c.options.Credentials.Identity().ASN) &&
+		(expected == identity.Identity{} || server == expected)
+}
+
+// GetServer returns the identity of the cache of the latest TLS handshake, or the zero value.
+func (c *Client) GetServer() (server identity.Identity) {
+	if stored := c.server.Load(); stored != nil {
+		server = *stored
+	}
+	return server
+}
+
+// OfferBase lets the next session start with a Serial Query from update, which another session of the same cache has delivered.
+// Nil withdraws the offer.
+func (c *Client) OfferBase(update *Update) { c.offeredBase.Store(update) }
+
+// pingRequest interrupts a session's wait for a Serial Notify.
+type pingRequest struct {
+	mutex     sync.Mutex
+	isPending bool
+	// idleConnection is nil unless the session waits.
+	idleConnection net.Conn
+}
+
+// Ping makes the client query its cache now, unless it is doing so. That reveals a dead connection. It does not block.
+func (c *Client) Ping() {
+	c.ping.mutex.Lock()
+	defer c.ping.mutex.Unlock()
+	if c.ping.idleConnection != nil {
+		c.ping.isPending = true
+		_ = c.ping.idleConnection.SetReadDeadline(time.Now()) // The read reports a closed connection.
+	}
+}
+
+// setIdleConnection returns whether Ping has been called since the previous call.
+func (p *pingRequest) setIdleConnection(connection net.Conn) (wasPending bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	wasPending = p.isPending
+	p.idleConnection, p.isPending = connection, false
+	return wasPending
+}
+
+// waitForInput returns os.ErrDeadlineExceeded at deadline. After Client.Ping it also sets s.notified.
+func (s *clientSession) waitForInput(deadline time.Time) error {
+	if err := s.connection.SetReadDeadline(deadline); err != nil {
+		return err
+	}
+	s.isIdle = true
+	s.client.ping.setIdleConnection(s.connection)
+	_, err := s.input.Peek(1)
+	s.isIdle, s.notified = false, s.client.ping.setIdleConnection(nil)
+	return err
+}

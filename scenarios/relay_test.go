@@ -1,0 +1,205 @@
+package scenarios
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/lab/scenario"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/router"
+)
+
+// blockCaches cuts routers from their caches, and leaves them the relay.
+func (s *starLab) blockCaches(names ...string) (heal func()) {
+	var ids []string
+	for _, name := range names {
+		ids = append(ids, "router:"+name)
+	}
+	return s.partitionNodes(scenario.ScopeCacheRouter, ids...)
+}
+
+// watchValidRoutes fails the test if one of the routers is seen with a stale view or without a valid route to each prefix before stop is called.
+func (s *starLab) watchValidRoutes(names ...string) (stop func()) {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	var group sync.WaitGroup
+	for _, name := range names {
+		group.Go(func() {
+			for clock.Sleep(ctx, 50*time.Millisecond) {
+				if status, err := s.fetchStatus(name); err == nil && status.Routes.Best != starValid {
+					s.t.Errorf("%s has routes %+v and a %s view, expected only valid routes", name, status.Routes, status.View.State)
+					return
+				}
+			}
+		})
+	}
+	stop = func() {
+		cancel()
+		group.Wait()
+	}
+	s.t.Cleanup(stop)
+	return stop
+}
+
+// listRelayPeers returns the peer of each connected relayed session of a router.
+func (s *starLab) listRelayPeers(name string) (peers []string) {
+	var view api.ViewStatus
+	_ = s.Get(s.t.Context(), s.FindNode("router:"+name), api.PathView, &view) // A router that does not answer has none.
+	for _, cache := range view.Caches {
+		if cache.Relay != nil && cache.Relay.Connected {
+			peers = append(peers, cache.Relay.Peer)
+		}
+	}
+	return peers
+}
+
+func (s *starLab) waitForRelayPeers(name string, expected ...string) {
+	s.t.Helper()
+	var actual []string
+	if !assert.Eventually(s.t, func() bool {
+		actual = s.listRelayPeers(name)
+		return slices.Equal(actual, expected)
+	}, starTimeout, 20*time.Millisecond) {
+		s.t.Fatalf("%s has relayed sessions through %v, expected %v", name, actual, expected)
+	}
+}
+
+func (s *starLab) countSessions(name string) (count int) {
+	var peers []api.Peer
+	require.NoError(s.t, s.Get(s.t.Context(), s.FindNode("router:"+name), api.PathPeers, &peers))
+	for _, peer := range peers {
+		count += peer.EstablishedCount
+	}
+	return count
+}
+
+// Only a has caches. e is three relays away from them, and d's path crosses iBGP.
+func TestRoutersWithoutCachesStayFreshAndValidThroughRollovers(t *testing.T) {
+	runInBothFormats(t, func(t *testing.T, formatFlag string) {
+		for _, pushFlag := range []string{"--push=true", "--push=false"} {
+			t.Run(pushFlag, func(t *testing.T) { checkRelayedRouters(t, formatFlag, pushFlag) })
+		}
+	})
+}
+
+func checkRelayedRouters(t *testing.T, initArguments ...string) {
+	star := startStar(t, true, initArguments...)
+	names := []string{"b", "b2", "c", "d", "e"}
+	sessionCount := star.countSessions("b")
+	stopWatching := star.watchValidRoutes(names...)
+	heal := star.blockCaches(names...)
+	for _, name := range []string{"a", "a", "b", "e"} {
+		assert.Equal(t, api.DrainComplete, star.rollKey(name).DrainResult)
+	}
+	star.prependPrefix(names...)
+	star.waitForRelayPeers("e", "c", "c")
+	star.waitForRelayPeers("b2", "b", "b")
+	star.waitForAlarm(star.FindNode("router:e"), "caches_unreachable")
+	assert.Regexp(t, `through c +yes`, star.runCommand("view", "show", "e").Stdout)
+	time.Sleep(2 * starCycle)
+	stopWatching()
+
+	star.rollKey("a", "--emergency", "--all-keys")
+	star.waitForBest(starValid, names...)
+	heal()
+	for _, name := range names {
+		star.waitForRelayPeers(name)
+	}
+	testutil.WaitUntil(t, starTimeout, "e has no alarm", func() bool {
+		var health daemon.Health
+		return star.Get(t.Context(), star.FindNode("router:e"), daemon.HealthPath, &health) == nil && len(health.Alarms) == 0
+	})
+	assert.Equal(t, sessionCount, star.countSessions("b"))
+	star.checkRecovery()
+}
+
+func TestInternalPeerRelaysTheNetworksOwnCache(t *testing.T) {
+	star := startStar(t, true, "--route-reflectors")
+	star.watchValidRoutes("b2", "d")
+	restarts := []func(){star.crashNode("cache:backup-0"), star.crashNode("cache:backup-1")}
+	heal := star.blockCaches("b2", "0-reflector", "1-reflector")
+	for range 2 {
+		assert.Equal(t, api.DrainComplete, star.rollKey("a").DrainResult)
+	}
+	time.Sleep(2 * starCycle)
+	assert.Len(t, star.listRelayPeers("b2"), 1)
+	heal()
+	for _, restart := range restarts {
+		restart()
+	}
+	star.checkRecovery()
+}
+
+func TestRouterThatRestartsWithoutCachesGetsItsFirstViewThroughTheRelay(t *testing.T) {
+	runInBothFormats(t, func(t *testing.T, formatFlag string) {
+		star := initStar(t, false, formatFlag)
+		// The wait for the first view is a third of restart_time, which the short cycle would make too brief for a busy machine.
+		for _, name := range []string{"a", "b", "c", "l"} {
+			editSettings(star.testLab, star.FindNode("router:"+name), func(settings *router.Config) {
+				settings.RestartTime, settings.ViewWait = config.Duration(starTimeout), config.Duration(starTimeout)
+			})
+		}
+		labtest.UpLab(t, star.Inventory)
+		star.watchValidRoutes("c")
+		star.watchRoutes("l")
+		heal := star.blockCaches("b")
+		for range 2 {
+			star.crashNode("router:b")()
+			star.waitForSignedRoutes()
+			assert.Equal(t, 3, star.countSessions("b"), "b has renegotiated a session")
+			assert.Equal(t, api.DrainComplete, star.rollKey("a").DrainResult)
+		}
+		heal()
+		star.checkRecovery()
+	})
+}
+
+// b has a path through a and one through c.
+func TestRelayThatStallsOrDiesIsReplaced(t *testing.T) {
+	runInBothFormats(t, func(t *testing.T, formatFlag string) {
+		star := startStar(t, false, formatFlag)
+		stallRelay := func(name string) (resume func()) {
+			return star.blockConnections(func(connection inventory.Connection) bool {
+				return connection.Kind == inventory.KindRelay && slices.Contains([]string{connection.Source, connection.Destination}, "router:"+name)
+			})
+		}
+		star.watchValidRoutes("b")
+		heal := star.blockCaches("b")
+		for stalled, other := range map[string]string{"a": "c", "c": "a"} {
+			resume := stallRelay(stalled)
+			star.waitForRelayPeers("b", other, other)
+			assert.Equal(t, api.DrainComplete, star.rollKey("a").DrainResult)
+			resume()
+		}
+		resume := stallRelay("a")
+		star.waitForRelayPeers("b", "c", "c")
+		resume()
+		restart := star.crashNode("router:c")
+		star.waitForRelayPeers("b", "a", "a")
+		restart()
+		heal()
+		star.checkRecovery()
+	})
+}
+
+func TestRelayCanBeTurnedOff(t *testing.T) {
+	star := initStar(t, false)
+	editSettings(star.testLab, star.FindNode("router:c"), func(settings *router.Config) { settings.Peers[0].Relay = new(false) })
+	labtest.UpLab(t, star.Inventory)
+	heal := star.blockCaches("c")
+	star.waitForBest(api.BestCounts{Stale: starPrefixCount}, "c")
+	assert.Empty(t, star.listRelayPeers("c"))
+	heal()
+	star.waitForSignedRoutes()
+}
