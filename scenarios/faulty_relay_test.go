@@ -142,7 +142,9 @@ func TestFaultyRelayCostsOnlyTime(t *testing.T) {
 					go f.spliceToAddress(t.Context(), stream, star.FindNode("cache:64502").ProtocolAddress)
 				}
 			case "floods":
-				paths := []relay.Path{createCachePath(0, listener.Addr().String()), createCachePath(64502, "cache-64502"), createCachePath(0, "backup-0")}
+				paths := []relay.Path{
+					createCachePath(0, listener.Addr().String()), createCachePath(64502, "cache-64502"), createCachePath(0, "backup-0"),
+				}
 				faulty.floodRouter = func(f *faultyRelay) {
 					for ; f.multiplexer.CountFreeStreams() > 0; openedCount++ {
 						f.multiplexer.OpenStream(paths[openedCount%len(paths)])

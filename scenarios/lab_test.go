@@ -79,7 +79,8 @@ func (l *testLab) recordFault(record inventory.FaultRecord) (end func()) {
 }
 
 func (l *testLab) blockConnections(isBlocked func(inventory.Connection) bool) (heal func()) {
-	connections := slices.DeleteFunc(l.ListBlockableConnections(), func(connection inventory.Connection) bool { return !isBlocked(connection) })
+	connections := slices.DeleteFunc(l.ListBlockableConnections(),
+		func(connection inventory.Connection) bool { return !isBlocked(connection) })
 	blockID := rand.Text()
 	require.NoError(l.t, l.supervisor.BlockConnections(l.t.Context(), blockID, connections))
 	return func() { require.NoError(l.t, l.supervisor.UnblockConnections(l.t.Context(), blockID, connections)) }

@@ -30,7 +30,7 @@ func (s *starLab) blockCaches(names ...string) (heal func()) {
 	return s.partitionNodes(scenario.ScopeCacheRouter, ids...)
 }
 
-// watchValidRoutes fails the test if one of the routers is seen with a stale view or without a valid route to each prefix before stop is called.
+// watchValidRoutes fails the test if one of the routers is seen without a valid route to each prefix before stop is called.
 func (s *starLab) watchValidRoutes(names ...string) (stop func()) {
 	ctx, cancel := context.WithCancel(s.t.Context())
 	var group sync.WaitGroup

@@ -47,7 +47,8 @@ func newTestInventory() *inventory.Inventory {
 			m.Nodes = append(m.Nodes, &inventory.Node{ID: fmt.Sprint("replica:", asn-2), Role: identity.RoleRepo})
 		}
 	}
-	m.Nodes = append(m.Nodes, &inventory.Node{ID: "ca:2", Role: identity.RoleCA, ASN: 2}, &inventory.Node{ID: "cache:backup-0", Role: identity.RoleCache})
+	m.Nodes = append(m.Nodes, &inventory.Node{ID: "ca:2", Role: identity.RoleCA, ASN: 2},
+		&inventory.Node{ID: "cache:backup-0", Role: identity.RoleCache})
 	return m
 }
 
