@@ -92,7 +92,7 @@ func TestChainWithoutCachesFollowsARevocationDuringAStorm(t *testing.T) {
 		chain := startChain(t, 10_000, formatFlag)
 		chain.blockCaches(chainRouters...)
 		chain.revokeDuringStorm()
-		chain.runJSON(nil, "lab", "audit", chain.Directory)
+		labtest.RunJSON(t, nil, "lab", "audit", chain.Directory)
 	})
 }
 
