@@ -7,7 +7,8 @@ type Features uint32
 const (
 	// FeatureExportClass means that the router marks routes for customers only with OTC on iBGP.
 	FeatureExportClass Features = 1 << iota
-	_                           // Release 0.3 has a meaning for this bit and for the other unnamed ones.
+	// FeatureKeyRequests is offered only by release 0.3, which also has a meaning for the unnamed bits.
+	FeatureKeyRequests
 	// FeatureCompactResign lets a router send only the changed signatures of a route.
 	FeatureCompactResign
 	// FeatureBGPsecConfigured means that the router offers BGPsec whenever it has a view.
@@ -24,6 +25,9 @@ const (
 	// FeatureAwaitsView asks a relay peer to send no route before the router's first ROUTE-REFRESH.
 	FeatureAwaitsView
 )
+
+// FeatureReplacementQuery lets a router ask an iBGP peer whether a withdrawal would leave it without a route.
+const FeatureReplacementQuery Features = 0x800
 
 // Has reports whether f contains all of features.
 func (f Features) Has(features Features) bool { return f&features == features }

@@ -7,8 +7,12 @@ import "time"
 func (c Cycle) RefreshTimeout() time.Duration { return min(time.Duration(c)/20, 3*time.Second) }
 
 // ExternalRouteTime is the minimum time for which a best external route replaces a withdrawal over iBGP, and half of
-// the maximum. A cut-off iBGP peer asks for the selected route unsigned after RefreshTimeout, and then needs a round trip.
+// the maximum. A peer that can say when it has the selected route is asked at this interval instead.
 func (c Cycle) ExternalRouteTime() time.Duration { return c.RefreshTimeout() + time.Second }
+
+// ReplacementTimeout is ExternalRouteTime for such a peer while it lacks the selected route. A cut-off peer has that route pending
+// for two cycles, and then needs the fallback.
+func (c Cycle) ReplacementTimeout() time.Duration { return c.FreshnessLimit() + time.Duration(c) }
 
 // DefaultHoldTime is the default hold time of a signing router. From a cycle of 3 s, it and
 // DefaultRestartTime meet the bound of MaxHoldTime.

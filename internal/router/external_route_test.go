@@ -1,7 +1,9 @@
 package router
 
 import (
+	"encoding/binary"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,8 +75,8 @@ func TestReflectorSendsItsClientsRouteInPlaceOfWithdrawal(t *testing.T) {
 	third.waitForRoutes(0, nil)
 }
 
-// A cut-off iBGP peer needs a refresh timeout and a round trip to get the selected route unsigned.
-func TestIBGPWithdrawalWaitsForTheFallbackOfACutOffPeer(t *testing.T) {
+// A peer that answers no queries gets a fixed time for the selected route to arrive.
+func TestIBGPWithdrawalWaitsForAFixedTimeAtAStandardPeer(t *testing.T) {
 	t.Parallel()
 	const cycle = model.Cycle(10 * time.Second)
 	for name, test := range map[string]struct{ isClient, becomesUnsigned bool }{
@@ -106,5 +108,84 @@ func TestIBGPWithdrawalWaitsForTheFallbackOfACutOffPeer(t *testing.T) {
 			waitForValue(t, "withdrawal count", 1, func() int { return readField(third, &third.withdrawalCount) })
 			assert.Greater(t, time.Since(replacedAt), cycle.RefreshTimeout()+time.Second)
 		})
+	}
+}
+
+// collectQueries makes the peer pass on the router's messages of subtype.
+func (p *testPeer) collectQueries(subtype bgp.ExtensionSubtype) <-chan bgp.ReplacementQuery {
+	queries := make(chan bgp.ReplacementQuery, 1000)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.handleMessage = func(message bgp.Message, encoding bgp.Encoding) error {
+		if message.Type != bgp.TypeExtension || message.Subtype != subtype {
+			return p.applyStandardMessage(message, encoding)
+		}
+		query, err := bgp.ParseReplacementQuery(message.Body)
+		queries <- query
+		return err
+	}
+	return queries
+}
+
+func (p *testPeer) getRouterID() uint32 {
+	return binary.BigEndian.Uint32(p.routerID.AsSlice())
+}
+
+func TestIBGPWithdrawalWaitsUntilThePeerHasTheReplacement(t *testing.T) {
+	h := newHarness(t, 20*time.Second)
+	h.configureTwoPeers(routerASN, RoleInternal)
+	h.config.Peers[0].Role = RoleProvider
+	h.peerFeatures = bgp.FeatureReplacementQuery
+	upstream, _, _ := h.startFabric()
+	border, third := h.connectTwoPeers(routerASN)
+	queries := third.collectQueries(bgp.SubtypeReplacementQuery)
+	upstream.announceRoutes(0, 2, h.originKey, h.upstreamKey)
+	third.waitForRoutes(2, h.upstreamKey)
+	border.announceRoutes(0, 2, h.originKey)
+	third.waitForRoutes(2, nil)
+
+	// A peer without the feature would lose the routes after the second interval.
+	var query bgp.ReplacementQuery
+	for range 3 {
+		query = <-queries
+	}
+	assert.Equal(t, bgp.ReplacementQuery{OriginatorID: border.getRouterID(), Prefixes: []bgp.Prefix{makePrefix(0), makePrefix(1)}}, query)
+	assert.Zero(t, readField(third, &third.withdrawalCount))
+	query.Prefixes = query.Prefixes[:1]
+	third.send(query.AppendMessages(nil, bgp.SubtypeReplacementAnswer))
+	third.waitForRoutes(1, nil)
+	assert.NotEmpty(t, third.getRoute(1).message)
+
+	upstream.send(bgp.AppendWithdrawals(nil, []bgp.Prefix{makePrefix(1)}))
+	third.waitForRoutes(0, nil)
+	waitForValue(t, "queued output", 0, func() int { return h.getStatus().QueuedCount })
+}
+
+func TestRouterConfirmsOnlyTheReplacementsThatItHas(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.configureTwoPeers(routerASN, RoleInternal)
+	h.peerFeatures = bgp.FeatureReplacementQuery
+	upstream, _, _ := h.startFabric()
+	asker, border := h.connectTwoPeers(routerASN)
+	answers := asker.collectQueries(bgp.SubtypeReplacementAnswer)
+	asker.announceStripped(0, 6, h.originKey, h.upstreamKey)
+	border.announceRoutes(1, 2, h.originKey)
+	border.announceRoutes(2, 3, newTestKey(t, originASN))
+	border.announceStripped(3, 4, h.originKey)
+	upstream.announceRoutes(4, 5, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Valid: 2, Unsigned: 7, Pending: 1})
+
+	// An unsigned route counts only if it is the one that the asker has selected.
+	for originatorID, numbers := range map[uint32][]int{border.getRouterID(): {1, 3, 4}, 1: {1, 4}} {
+		query := bgp.ReplacementQuery{OriginatorID: originatorID}
+		var expected []bgp.Prefix
+		for number := range 6 {
+			query.Prefixes = append(query.Prefixes, makePrefix(number))
+			if slices.Contains(numbers, number) {
+				expected = append(expected, makePrefix(number))
+			}
+		}
+		asker.send(query.AppendMessages(nil, bgp.SubtypeReplacementQuery))
+		assert.Equal(t, expected, (<-answers).Prefixes)
 	}
 }

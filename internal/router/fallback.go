@@ -50,9 +50,13 @@ func (f *peerFallback) isActive() bool { return f.unknownKey.Load() != nil }
 // runFallback feeds each peer's state machine and carries out its decisions.
 func (r *router) runFallback(ctx context.Context) error {
 	firstViewDeadline := clock.Now() + r.computeViewWait()
+	var announced []model.KeyID
 	for {
 		current := r.views.getAppliedSnapshot()
-		r.announceMissingKeys(current)
+		if !slices.Equal(announced, current.missingKeys) {
+			announced = current.missingKeys
+			r.announceMissingKeys()
+		}
 		freshTime := current.getFreshTime()
 		if current.view == nil {
 			freshTime = firstViewDeadline - clock.Now()

@@ -50,6 +50,14 @@ func (l *link) dispatchRequest(message *bgp.Message) error {
 		members, err := packed.ParseRequests(message.Body)
 		l.sender.QueueMembers(members)
 		return err
+	case l.isNegotiated(message, bgp.FeatureReplacementQuery, bgp.SubtypeReplacementQuery):
+		query, err := bgp.ParseReplacementQuery(message.Body)
+		l.sender.AnswerQuery(query)
+		return err
+	case l.isNegotiated(message, bgp.FeatureReplacementQuery, bgp.SubtypeReplacementAnswer):
+		answer, err := bgp.ParseReplacementQuery(message.Body)
+		l.sender.WithdrawReplacedRoutes(answer.Prefixes)
+		return err
 	default:
 		return l.handleMessage(*message)
 	}

@@ -23,40 +23,48 @@ const (
 	missingKeyChangesPerTimeout = 8
 )
 
-// missingKeyList is the immutable list of the router's missing keys.
-type missingKeyList struct {
-	// ids is sorted.
-	ids []model.KeyID
-	// keysVersion and retiredCount identify the keys of the snapshot from which ids derives.
-	keysVersion  uint64
-	retiredCount int
-}
-
 // missingKeyExchange is the state of one session's lists.
 type missingKeyExchange struct {
 	// changed follows a change of the list in either direction.
-	changed  chan struct{}
+	changed chan struct{}
+	// applied is closed once the peer's first list is in effect.
+	applied chan struct{}
+
 	mutex    sync.Mutex
 	received fallback.MissingKeys
+	// hasFirstList means that the empty message that ends the peer's first list has arrived.
+	hasFirstList bool
 }
 
 func newMissingKeyExchange() *missingKeyExchange {
-	return &missingKeyExchange{changed: make(chan struct{}, 1), received: fallback.MissingKeys{}}
+	return &missingKeyExchange{changed: make(chan struct{}, 1), applied: make(chan struct{}), received: fallback.MissingKeys{}}
 }
 
-// announceMissingKeys makes every session name the latest keys under which current accepts no route, the stolen ones first.
-func (r *router) announceMissingKeys(current *validationSnapshot) {
-	previous := r.missingKeys.Load()
-	if current.view == nil ||
-		previous != nil && previous.keysVersion == current.view.KeysVersion && previous.retiredCount == len(current.retired) {
-		return
-	}
-	expired := slices.DeleteFunc(current.view.ListRetiredKeys(), current.isRetired)
-	ids := slices.Concat(current.view.ListRevokedKeys(maxAnnouncedKeyCount/2), expired)
-	ids = sortedset.New(ids[:min(len(ids), maxAnnouncedKeyCount)], model.KeyID.Compare)
-	r.missingKeys.Store(&missingKeyList{ids, current.view.KeysVersion, len(current.retired)})
+// listMissingKeys returns, sorted, the latest keys under which the router accepts no route. Stolen ones take precedence.
+func (s *validationSnapshot) listMissingKeys() []model.KeyID {
+	ids := slices.Concat(s.view.ListRevokedKeys(maxAnnouncedKeyCount/2), slices.DeleteFunc(s.view.ListRetiredKeys(), s.isRetired))
+	return sortedset.New(ids[:min(len(ids), maxAnnouncedKeyCount)], model.KeyID.Compare)
+}
+
+// announceMissingKeys follows a change of the applied snapshot's missingKeys.
+func (r *router) announceMissingKeys() {
 	for _, established := range r.peers.listLinks() {
 		notify.Send(established.missingKeys.changed)
+	}
+}
+
+// exchangesMissingKeys is false for a router of release 0.3, which sends and applies a list only together with its other requests.
+func (l *link) exchangesMissingKeys() bool {
+	return l.session.Features.Has(bgp.FeatureMissingKeys) && !l.session.Remote.Features.Has(bgp.FeatureKeyRequests)
+}
+
+// waitForMissingKeys precedes a session's first table, so that it has no route that the peer's list excludes.
+func (l *link) waitForMissingKeys() {
+	if l.exchangesMissingKeys() {
+		select {
+		case <-l.missingKeys.applied:
+		case <-l.session.Done():
+		}
 	}
 }
 
@@ -66,6 +74,7 @@ func (l *link) receiveMissingKeys(body []byte) error {
 	if err := l.missingKeys.received.ApplyMessage(body); err != nil {
 		return &bgp.Notification{Code: bgp.CodeCease, Reason: err.Error()}
 	}
+	l.missingKeys.hasFirstList = l.missingKeys.hasFirstList || len(body) == 0
 	notify.Send(l.missingKeys.changed)
 	return nil
 }
@@ -74,20 +83,28 @@ func (l *link) receiveMissingKeys(body []byte) error {
 func (l *link) exchangeMissingKeys() {
 	r := l.peer.router
 	var sent, applied []model.KeyID
-	for r.config.BGPsec && l.session.Features.Has(bgp.FeatureMissingKeys) {
-		if list := r.missingKeys.Load(); list != nil && !slices.Equal(sent, list.ids) {
-			if err := l.session.Write(fallback.AppendMissingKeys(nil, sent, list.ids)); err != nil {
+	endOfFirstList := bgp.AppendExtension(nil, bgp.SubtypeMissingKeys, nil)
+	for l.exchangesMissingKeys() {
+		current := r.views.getAppliedSnapshot()
+		if messages := append(fallback.AppendMissingKeys(nil, sent, current.missingKeys), endOfFirstList...); len(messages) > 0 {
+			if err := l.session.Write(messages); err != nil {
 				l.session.Close(err)
 			}
-			sent = list.ids
 		}
-		freshTime := r.views.getAppliedSnapshot().getFreshTime()
-		received := l.evaluateMissingKeys(freshTime > 0)
-		changed, delay := l.missingKeys.changed, min(cmp.Or(max(freshTime, 0), r.cycle.RefreshTimeout()), r.cycle.PollInterval())
+		sent, endOfFirstList = current.missingKeys, nil
+		freshTime := current.getFreshTime()
+		received, hasFirstList := l.evaluateMissingKeys(freshTime > 0 || current.view == nil)
+		changed, delay := l.missingKeys.changed, r.cycle.PollInterval()
+		if current.view != nil {
+			delay = min(cmp.Or(max(freshTime, 0), r.cycle.RefreshTimeout()), delay)
+		}
 		if !slices.Equal(received, applied) {
 			l.sender.SetWithheldKeys(received)
 			applied = received
 			changed, delay = nil, r.cycle.RefreshTimeout()/missingKeyChangesPerTimeout
+		}
+		if hasFirstList && !isClosed(l.missingKeys.applied) {
+			close(l.missingKeys.applied)
 		}
 		select {
 		case <-l.session.Done():
@@ -99,7 +116,8 @@ func (l *link) exchangeMissingKeys() {
 }
 
 // evaluateMissingKeys tells the signer of the peer's list. It returns that list if the router may have missed its revocations.
-func (l *link) evaluateMissingKeys(isFresh bool) []model.KeyID {
+// isCurrent is false under a stale view.
+func (l *link) evaluateMissingKeys(isCurrent bool) (ids []model.KeyID, hasFirstList bool) {
 	r := l.peer.router
 	l.missingKeys.mutex.Lock()
 	defer l.missingKeys.mutex.Unlock()
@@ -111,8 +129,8 @@ func (l *link) evaluateMissingKeys(isFresh bool) []model.KeyID {
 		r.viewClient.RequestQuery()
 		notify.Send(r.signals.monitor)
 	}
-	if isFresh && !isAffected {
-		return nil
+	if !isCurrent || isAffected {
+		ids = l.missingKeys.received.ListKeys()
 	}
-	return l.missingKeys.received.ListKeys()
+	return ids, l.missingKeys.hasFirstList
 }

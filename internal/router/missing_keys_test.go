@@ -27,6 +27,8 @@ func (p *testPeer) sendMissingKeys(keys ...*testKey) {
 	p.sendAndWait(fallback.AppendMissingKeys(nil, nil, listKeyIDs(keys)))
 }
 
+func (p *testPeer) endFirstList() { p.send(bgp.AppendExtension(nil, bgp.SubtypeMissingKeys, nil)) }
+
 func (p *testPeer) waitForMissingKeys(expected ...*testKey) {
 	p.t.Helper()
 	waitForValue(p.t, "missing keys", fmt.Sprint(listKeyIDs(expected)), func() string {
@@ -41,6 +43,9 @@ func startSigner(t *testing.T, cycle time.Duration) (h *harness, upstream, downs
 	h = newHarness(t, cycle)
 	h.peerFeatures = bgp.FeatureMissingKeys
 	upstream, downstream, legacy = h.startFabric()
+	for _, peer := range []*testPeer{upstream, downstream, legacy} {
+		peer.endFirstList()
+	}
 	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
 	upstream.announceRoutes(1, 2, h.upstreamKey)
 	downstream.waitForRoutes(2, h.key)
@@ -86,6 +91,24 @@ func TestStaleRouterThatStopsSigningWithdrawsTheRoutesWhoseKeyItsPeerSawRevoked(
 		h.publishKeys(h.originKey, h.upstreamKey)
 		return downstream.getRoute(0).message != ""
 	})
+}
+
+func TestFirstTableOfAStaleRouterThatDoesNotSignWaitsForMissingKeys(t *testing.T) {
+	h := newHarness(t, 2*time.Second)
+	h.startSigningRouter(nil)
+	upstream := h.connectPeer(upstreamASN, true)
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(1, 2, h.upstreamKey)
+	h.publishKeys(h.originKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Stale: 2})
+	h.peerFeatures = bgp.FeatureMissingKeys
+	downstream := h.connectPeer(signedASN, true)
+	h.peerFeatures |= bgp.FeatureKeyRequests // Such a peer sends no list.
+	h.connectPeer(legacyASN, true).waitForRoutes(2, nil)
+	downstream.sendMissingKeys(h.originKey)
+	downstream.endFirstList()
+	downstream.waitForRoutes(1, nil)
+	assert.Equal(t, 1, readField(downstream, &downstream.updateCount))
 }
 
 func TestStaleRouterKeepsSigningTheRoutesUnderAMissingKey(t *testing.T) {

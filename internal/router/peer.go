@@ -96,7 +96,7 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 	capabilities := bgp.Capabilities{
 		Families: families, BGPsecSend: send, BGPsecReceive: receive,
 		Markers: true, ExtendedMessage: true,
-		Features:        bgp.FeatureExportClass | bgp.FeatureMissingKeys | bgp.FeatureCompactResign,
+		Features:        bgp.FeatureExportClass | bgp.FeatureMissingKeys | bgp.FeatureCompactResign | bgp.FeatureReplacementQuery,
 		GracefulRestart: true, Restarting: r.restarted && !isClosed(r.advertising), RestartTime: r.config.RestartTime.Duration(),
 		RestartFamilies:     families,
 		ForwardingPreserved: selectFamilies(r.kernel.isForwardingPreserved || p.sessions.Load().establishedCount > 0),
@@ -134,6 +134,7 @@ func (p *peer) Serve(session *bgp.Session) error {
 	}
 	var writer sync.WaitGroup
 	writer.Go(func() {
+		current.waitForMissingKeys()
 		if current.waitUntilAdvertising() {
 			current.sender.Run(current.getEndOfRIBGate())
 		}

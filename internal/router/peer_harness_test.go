@@ -38,6 +38,7 @@ type testPeer struct {
 	asn      uint32
 	bgpsec   bool
 	features bgp.Features
+	routerID netip.Addr
 	speaker  *bgp.Speaker
 	// handleMessage is called with both mutexes held.
 	handleMessage func(bgp.Message, bgp.Encoding) error
@@ -75,7 +76,7 @@ func (h *harness) startPeer(p *testPeer, asn uint32, routerID netip.Addr) {
 	require.NoError(h.t, err)
 	h.t.Cleanup(speaker.Close)
 	p.t = h.t
-	p.asn = asn
+	p.asn, p.routerID = asn, routerID
 	p.speaker = speaker
 	p.missingKeys = fallback.MissingKeys{}
 	p.routes = map[bgp.Prefix]receivedRoute{}

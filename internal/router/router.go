@@ -74,8 +74,7 @@ type router struct {
 	// originationCount rises with each change to the routes of local.
 	originationCount atomic.Uint64
 	report           reportState
-	// missingKeys is nil before the first view, and stalledPeers before the first pass of refreshStalledPeers.
-	missingKeys  atomic.Pointer[missingKeyList]
+	// stalledPeers is nil before the first pass of refreshStalledPeers.
 	stalledPeers atomic.Pointer[map[model.KeyID][]*peer]
 	// viewWaitEnded is closed when the starting router is ready to validate, or has waited long enough.
 	viewWaitEnded chan struct{}
@@ -150,8 +149,8 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 	r.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
 		r.egress = egress.NewPipeline(tx, egress.Options{
 			Table: r.table, ASN: config.ASN, MaxResignDelay: r.cycle.EmergencyStallTimeout() / 2,
-			ExternalRouteTime: r.cycle.ExternalRouteTime(),
-			EndOfRIBSent:      r.signals.session, KeyDrained: r.signals.drain,
+			ExternalRouteTime: r.cycle.ExternalRouteTime(), ReplacementTimeout: r.cycle.ReplacementTimeout(),
+			EndOfRIBSent: r.signals.session, KeyDrained: r.signals.drain,
 			GetOrigins: func() *view.Origins { return r.views.getSnapshot().origins },
 		})
 		tx.WatchDrainedKeys(r.signals.drain)

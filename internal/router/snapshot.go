@@ -25,6 +25,8 @@ type validationSnapshot struct {
 	keys map[model.KeyID]*ingress.Key
 	// retired holds, for each retired key whose routes are still used, the end of that period on clock.Now.
 	retired map[model.KeyID]time.Duration
+	// missingKeys is the result of listMissingKeys.
+	missingKeys []model.KeyID
 }
 
 // keyChanges lists the differences between the keys of two snapshots. A key that has lost one of its points is in added and in removed.
@@ -38,11 +40,12 @@ type keyChanges struct {
 func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, now view.Instant, logger *slog.Logger) (
 	derived *validationSnapshot, changes keyChanges,
 ) {
-	derived = &validationSnapshot{s.cycle, next, origins, s.keys, s.retired}
+	derived = &validationSnapshot{s.cycle, next, origins, s.keys, s.retired, s.missingKeys}
 	if next == nil || s.view != nil && s.view.KeysVersion == next.KeysVersion && s.computeRetirementDelay(now.Boot) > 0 {
 		return derived, changes
 	}
 	derived.retired = s.deriveRetired(next, now)
+	derived.missingKeys = derived.listMissingKeys()
 	derived.keys = maps.Clone(s.keys)
 	if derived.keys == nil {
 		derived.keys = make(map[model.KeyID]*ingress.Key, len(next.Keys))

@@ -14,15 +14,21 @@ import (
 // peer's route does, or before it is usable. And two routers whose routes lose their signatures at the same time
 // each select the other's, and both withdraw.
 type externalRoutes struct {
-	// After each Options.ExternalRouteTime, recent becomes old and old becomes expired.
+	// After each period of scheduleAging, recent becomes old and old becomes expired.
 	recent, old, expired rib.Set
-	isAging              bool
+	isAging, isQuerying  bool
 }
 
 func (e *externalRoutes) getCount() int { return e.recent.Len() + e.old.Len() }
 
 func (e *externalRoutes) getWord(wordIndex int) uint64 {
 	return e.recent.GetWord(wordIndex) | e.old.GetWord(wordIndex)
+}
+
+// removePrefix reports whether the prefix was in recent or old.
+func (e *externalRoutes) removePrefix(index rib.Index) bool {
+	isRecent, isOld := e.recent.Remove(index), e.old.Remove(index)
+	return isRecent || isOld
 }
 
 // findExternalRoute returns the unsigned path to advertise over iBGP in place of the selected route, or 0.
@@ -44,18 +50,21 @@ func (s *Sender) findExternalRoute(
 			return route.Path
 		}
 	}
-	external.recent.Remove(index)
-	external.old.Remove(index)
+	external.removePrefix(index)
 	return 0
 }
 
 func (s *Sender) scheduleAging() {
-	external := &s.external
+	external, period := &s.external, s.pipeline.options.ExternalRouteTime
+	if s.answersQueries() {
+		period = s.pipeline.options.ReplacementTimeout
+		s.scheduleQueries()
+	}
 	if external.isAging {
 		return
 	}
 	external.isAging = true
-	time.AfterFunc(s.pipeline.options.ExternalRouteTime, func() {
+	time.AfterFunc(period, func() {
 		s.changeQueues(func(*rib.ReadTx) {
 			s.queue.addBulkChanges(&external.old)
 			external.expired.AddSet(&external.old)

@@ -36,7 +36,8 @@ type Options struct {
 	Table *rib.Table
 	ASN   uint32
 	// ExternalRouteTime is the least time for which a best external route stands in for a withdrawal over iBGP.
-	ExternalRouteTime time.Duration
+	// For a peer that answers queries it is their interval, and ReplacementTimeout the least time if no answer comes.
+	ExternalRouteTime, ReplacementTimeout time.Duration
 	// MaxResignDelay is the longest time for which re-signs yield to an emergency, or wait for other rollovers on their path.
 	MaxResignDelay time.Duration
 	// GetOrigins returns the current ROAs.

@@ -16,6 +16,8 @@ const maxRequestCount = 1 << 14
 type requests struct {
 	prefixes []bgp.Prefix
 	members  []packed.Request
+	// answers holds the messages of AnswerQuery.
+	answers []byte
 }
 
 func appendUpToLimit[T any](requested, added []T) []T {
@@ -33,6 +35,7 @@ func (s *Sender) RequestMembers(members []packed.Request) {
 }
 
 func (s *Sender) sendRequests(requested *requests) {
+	s.writeMessages(requested.answers, false)
 	if max(len(requested.prefixes), len(requested.members)) < maxRequestCount {
 		s.writeMessages(packed.AppendRequests(bgpsec.AppendUpdateRequests(nil, requested.prefixes), requested.members), false)
 		return

@@ -155,6 +155,11 @@ func (t *ReadTx) breakTie(left, right rankedRoute) int {
 	return cmp.Or(cmp.Compare(left.header.clusterListSize, right.header.clusterListSize), strings.Compare(leftSource.name, rightSource.name))
 }
 
+// GetOriginatorID returns the BGP identifier of the router that brought an iBGP route into the network.
+func (t *ReadTx) GetOriginatorID(route Route) uint32 {
+	return t.getOriginatorID(rankedRoute{candidate{source: route.Source.number}, t.getHeaderID(t.getRecord(route.Path))})
+}
+
 func (t *ReadTx) getOriginatorID(route rankedRoute) uint32 {
 	routerID := t.sources[route.source].routerID.As16()
 	return cmp.Or(route.header.accepted.OriginatorID, binary.BigEndian.Uint32(routerID[12:]))
