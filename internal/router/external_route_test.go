@@ -156,7 +156,7 @@ func TestIBGPWithdrawalWaitsUntilThePeerHasTheReplacement(t *testing.T) {
 	third.waitForRoutes(1, nil)
 	assert.NotEmpty(t, third.getRoute(1).message)
 
-	upstream.send(bgp.AppendWithdrawals(nil, []bgp.Prefix{makePrefix(1)}))
+	upstream.send(bgp.AppendWithdrawals(nil, []bgp.Prefix{makePrefix(0), makePrefix(1)}))
 	third.waitForRoutes(0, nil)
 	waitForValue(t, "queued output", 0, func() int { return h.getStatus().QueuedCount })
 }
