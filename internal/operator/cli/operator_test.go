@@ -66,7 +66,8 @@ func TestOperatorCommandsOnRunningLab(t *testing.T) {
 
 	t.Run("routes", func(t *testing.T) {
 		lab.expectOutput(t, "route show r1 198.51.100.7", exitSuccess, `\* valid, from r2.*\n +AS64502 +key [0-9a-f]{40} +verified`)
-		lab.expectOutput(t, "route summary r1 --json", exitSuccess, `"best": {\s+"valid": 1,\s+"stale": 0,\s+"unsigned": 1,\s+"local": 1`)
+		lab.expectOutput(t, "route summary r1 --json", exitSuccess,
+			`"best": {\s+"valid": 1,\s+"stale": 0,\s+"retired": 0,\s+"unsigned": 1,\s+"local": 1`)
 		lab.expectOutput(t, "peer list r2", exitSuccess, `r3 +64503 +customer +established`)
 		lab.expectOutput(t, "view show r1 --json", exitSuccess, `"state": "fresh"`)
 		lab.expectOutput(t, "route announce r2 2001:db8::/32 --prepend 2", exitSuccess, "Announced")
