@@ -44,10 +44,12 @@ const removedRouterRetention = 30 * day
 // An emergency does not wait for the disk.
 type member struct {
 	*ca.Node
-	saver        *saver
-	stamp        undeliveredStamp
-	log          *committer
-	revocations  *latestValue[[]revocation.Request]
+	saver       *saver
+	stamp       undeliveredStamp
+	log         *committer
+	revocations *latestValue[[]revocation.Request]
+	// admittedSKIs holds the keys of revocations whose record a majority of the replicas has stored.
+	admittedSKIs sync.Map
 	startedAt    time.Time
 	gates        *gateWatcher
 	events       *eventLog

@@ -48,8 +48,11 @@ func (m *member) findRollover(id string) *api.Rollover {
 	return m.findRecordedEmergency(id)
 }
 
-// explainWait names the clock if that holds r, which may be nil.
+// explainWait names the clock if that holds r, which may be nil, and says if its key is revoked all the same.
 func (m *member) explainWait(r *api.Rollover) *api.Rollover {
+	if r != nil && r.Phase == api.PhaseRevoke {
+		r.IsOldKeyRevoked = m.isAdmitted(r.OldSKI)
+	}
 	if r != nil && m.clockError != nil && !r.IsFinished() && (!r.Emergency || r.WaitCause == api.WaitRepository) {
 		r.WaitCause = api.WaitRepository
 		r.WaitReason = m.clockError.Error()

@@ -36,23 +36,29 @@ func (m *member) reconcileRevocations(routers []*managedRouter) {
 
 // runRevocations has any replica admit those revocations beside their commit, so that they reach the routers without a leader.
 func (m *member) runRevocations(ctx context.Context) error {
-	isAdmitted := map[model.SKI]bool{}
 	for ctx.Err() == nil {
 		requests := m.revocations.consumeValue()
 		if len(requests) == 0 {
-			clear(isAdmitted)
+			m.admittedSKIs.Clear()
 		}
-		requests = slices.DeleteFunc(slices.Clone(requests), func(request revocation.Request) bool { return isAdmitted[request.SKI] })
+		requests = slices.DeleteFunc(slices.Clone(requests), func(request revocation.Request) bool { return m.isAdmitted(request.SKI) })
 		delay := m.Settings.Cycle.Duration()
 		for chunk := range slices.Chunk(requests, maxConcurrentRevocationCount) {
 			for index, err := range m.sendRevocations(ctx, chunk) {
-				isAdmitted[chunk[index].SKI] = err == nil
+				if err == nil {
+					m.admittedSKIs.Store(chunk[index].SKI, true)
+				}
 			}
 			delay = computeMaxRetryDelay(m.Settings.Cycle.Duration())
 		}
 		m.revocations.waitForChange(ctx, delay)
 	}
 	return nil
+}
+
+func (m *member) isAdmitted(ski model.SKI) bool {
+	_, isAdmitted := m.admittedSKIs.Load(ski)
+	return isAdmitted
 }
 
 func (m *member) sendRevocations(ctx context.Context, requests []revocation.Request) []error {

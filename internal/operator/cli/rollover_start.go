@@ -163,6 +163,7 @@ type rolloverFollower struct {
 	phase, notice         string
 	printedAt             time.Time
 	wasRevocationReported bool
+	wasRecordReported     bool
 }
 
 // runRollover starts the rollover and, if wait is set, follows it to its end.
@@ -263,6 +264,11 @@ func (f *rolloverFollower) pollRollover(ctx context.Context, known api.Rollover)
 }
 
 func (f *rolloverFollower) reportProgress(rollover api.Rollover) {
+	if isDelayed := !rollover.Durable || f.phase == api.PhaseRevoke; rollover.IsOldKeyRevoked && isDelayed && !f.wasRecordReported {
+		f.wasRecordReported = true
+		f.printLine(rollover, fmt.Sprintf("revoked key %s: a majority of the replicas has its record; "+
+			"the rollover finishes once they have a leader", rollover.OldSKI))
+	}
 	if !f.wasRevocationReported {
 		for _, ski := range rollover.RevokedSKIs {
 			f.wasRevocationReported = true
