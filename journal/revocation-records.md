@@ -1,0 +1,64 @@
+# Revocation records
+
+## Problem
+
+In v0.3.0 a router inferred a revocation from a key's absence, and kept it out with rules on epochs, serials and rollbacks. Three lists
+told caches the rest: the federation's revocations, the retired keys (8,192, and 1,024 per member) and the keys that a recovery had
+restored. A rollback still made revoked keys valid (11, 283). A revocation needed Raft, so one dead and two restarted replicas stopped all of them
+(12), and a request that Raft had not taken was missing from the key report (344). Each rollover made every cache read the whole retired list, and every
+router rewrite its whole file.
+
+## Decisions
+
+**Records are a join semilattice outside Raft.** Fields merge separately: the highest cause, the earliest time, the latest expiry. A union
+needs no order, so a replica that does not trust its disk can still acknowledge a write, which it cannot do for Raft.
+
+**Committed revocations are derived, not sent.** Every replica computes records from its applied ledger, and does so before it answers a read.
+That one function covers scheduled revocations (fenced by the lease, as their commit is), the end of an enrolment, CAs of v0.3.0 and
+the history before the upgrade, and makes their records linearizable. The design had an adapter for old CAs; none is needed. Only an emergency has the second way,
+and the leader imports it into the ledger, so CAs, the refusal of publications and the key report needed no second source.
+
+**A requested record is not linearizable.** A read from a replica outside the acknowledging majority could lack it. A round among the replicas for each read would close that, at
+four more requests per batch of reads. Instead every replica long-polls every other, and an operator's request also waits for the ledger entry when there is a leader.
+The remaining window is a few round trips, against a promise of two cycles.
+
+**The replica signs batches, not records.** A signature is needed only so that a cache can return records. The requester's would expire or be revoked, typically right after
+an emergency, and derived records have no requester. A merged record would need a new one. So a replica signs what it serves, and a cache stores those batches. Routers trust
+their caches and get no signature. The cost: one compromised replica can now revoke a key for good, where v0.3.0 checked the trust anchor's signature on
+final revocations and let it only withhold keys. The remedy is a rollover. Signatures by a majority would prevent it, but not while any replica may derive a record from a ledger that one leader can falsify.
+A batch whose signer's certificate has expired or been revoked cannot be returned.
+
+**A cursor is the length and hash of a log's prefix.** Each node has its own order. With the hash a rollback or another replica shows as a mismatch, which selects the whole log,
+and the reader then sees what the replica lacks. No epoch or identifier is stored.
+
+**Records arrive with the keys that replace theirs.** The first version pushed them to routers as unsolicited PDUs. On review, a returning router would then drop the old key a
+moment before it had the new one, and with it the predecessors of its pending routes. Records now precede the answer to a query and apply with it, and a cache that is behind a record's replica holds the record back for at
+most one refresh timeout. Scheduled records end no long-poll, which keeps the pacing of reads while hundreds of keys roll.
+
+**What stays of the lists.** The ledger's retired list decides which commands advance the serial, so replaying a stored log needs it, and v0.3.0 caches read it. Nothing else does.
+
+**The SLURM file names the ASN** for a member's revocation. It filtered by SKI alone, so listing every revoked key would have let a member remove another's key by revoking a copy.
+
+## Results
+
+| Per rollover | v0.3.0 | Now |
+|---|---|---|
+| A cache reads, with 0, 700 and 5,600 retired keys of other members | 6.6, 84 and 628 kB | 7.5, 7.6 and 7.7 kB |
+| A router writes, with 3,400 keys in its view and 10,200 revoked | 3.2 MB | 354 B, and about 200 B for each further cache |
+| The same with 51,000 revoked (v0.3.0) or 81,600 (now) | 14.9 MB | 354 B |
+
+    go test ./internal/repo ./internal/router/view -run 'BytesThatACacheReads|BytesWrittenPerRollover' -v
+
+The first row counts HTTP headers and bodies, with v0.3.0's request answered by a current replica; a cache whose long-poll and read overlap fetches the record twice. The router's figures for v0.3.0 are
+the size of its file for the same synthetic history. A member's own CRL still grows with its last 90 days.
+
+In the scenarios' lab with default timers, on a machine at six times its cores' load, three `key revoke` commands took 46 to 69 ms and 7 to 8 Raft entries in v0.3.0, and
+62 to 101 ms and 2 to 4 entries now, with the CA on its authority log. The command waits for the CA's withdrawal in both. The record itself needs no entry and one fsync, in parallel on each replica.
+
+## What standard protocols cannot do
+
+**36.** RPKI has one revocation of a router key, the issuer's CRL, and the trust anchor cannot sign that. It could only revoke the whole member. So a standard validator without the SLURM file serves a key until
+its CA acts. A Pathseal router with any Pathseal cache now applies the record whichever cache provides its view, and the SLURM file covers members' revocations too.
+
+**319.** A standard cache that withdraws a key and announces it again sends the same PDUs, session and serials whether the key has returned or the cache has loaded older data, as StayRTR does.
+Waiting for a further change does not help: a validator that follows a rolled-back repository changes too. The router keeps the key out, and a later read by a Pathseal cache restores it.
