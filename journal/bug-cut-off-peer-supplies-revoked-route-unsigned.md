@@ -24,3 +24,10 @@ the path. See [the script](../knownissues/scripts/legacy-hop-hides-revoked-route
 The script passed. It was not kept: a cache outage without any revocation made the legacy router announce all 50 routes again. In production, every cut-off router would
 flood its signed table through other vendors' routers and out of the federation, with a type code that is reserved for development. That is not tested against those routers,
 and any of them may remove the attribute. A usable fix needs an assigned type code first.
+
+**Narrowed by the relay.** One Pathseal neighbour with a path to a cache suffices, also one without BGPsec
+([script](../knownissues/scripts/non-signing-neighbour-hides-revoked-route)). What is left needs a router without caches whose other neighbours are all another vendor's or cut off.
+
+**Why no fix exists there.** Take two histories that differ only in whether the key is revoked after the cut. No standard message carries a revocation to the cut-off
+router, so it sends the same UPDATEs in both, and the legacy hop removes their keys. The reachable router therefore uses the routes in both histories or in neither:
+the first breaks P4 in one, and the second P5 in the other.

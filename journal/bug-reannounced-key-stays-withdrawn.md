@@ -32,3 +32,6 @@ router has never seen.
 | Promise | None of the five: no rollover withdraws a key that returns | P1 and P4 |
 
 So `random-paths` still fails, because its model expects such a key to return. It passes without the line that returns one.
+
+**With the relay,** a router that also names a federation cache gets the attested read that restores the key through any Pathseal peer. A peer's list of missing keys
+cannot replace that: a key's absence from it would let one neighbour undo a revocation.

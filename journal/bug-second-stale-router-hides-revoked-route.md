@@ -1,4 +1,4 @@
-# Bug 259: a second cut-off router hides a revoked route (open)
+# Bug 259: a second cut-off router hides a revoked route
 
 A model tester found it. Two adjacent routers lost their caches, and the first stopped signing. A reachable router behind the second used 50 revoked routes again.
 
@@ -21,3 +21,5 @@ routers applied their peers' lists to that. The script passed. It was undone, be
 - Routes changed whenever a view became stale, so the audit of `TestSignerThatCannotLearnOfItsRevocationStaysReachableUnsigned` failed.
 
 The same tester found bug 396, a remainder: each new session still supplied the revoked routes briefly. That is part of this bug again.
+
+**Fixed by the relay,** which crosses any number of routers and which no peer can falsify. With `--cut-off` the script blocks the relay too, and shows what remains as a documented limit of a router without any path to a cache.

@@ -1,4 +1,4 @@
-# Open bug 404: a scheduled rollover loses late re-signs behind a stale router that does not sign
+# Bug 404: a scheduled rollover loses late re-signs behind a stale router that does not sign
 
 A model tester suspected it with [bug 397](bug-second-stale-router-hides-revoked-route.md), and [the script](../knownissues/scripts/stale-router-withholds-retired-key) confirmed it.
 A standard relay re-signs three cycles late, and the next router is cut off and has no key. That router's reachable neighbour loses 20 of 20 prefixes from
@@ -20,3 +20,5 @@ view valid, although keys must be withdrawn while caches are partitioned. Any pe
 **It is a regression.** 8d20c4c passes the script, because it names no retired key. There the neighbour uses routes under a revoked key without limit, against P4, and
 nothing shows it. Here it loses them until the re-sign, against P2, and only if that takes over 1.5 cycles. P4 comes first, as for
 [bug 72](bug-skipped-router-drops-routes-on-return.md), so the fix stays.
+
+**Fixed by the relay,** through which the router reports its routes, so the drain waits. With `--cut-off` the script blocks the relay too, and shows what remains as a documented limit of a router without any path to a cache.

@@ -21,3 +21,7 @@ it lost all 100 routes again. It would also keep routes under a stolen key for 1
 
 **Why no fix exists without reports.** The CA receives the same messages whether the re-signs have reached this router or not. If it ever revokes, a longer
 delay leaves routes under the key, and if it never does, no key rotates. The router receives the same withdrawal for a retired and for a stolen key, so P4 makes it drop them.
+
+**Narrowed by the relay.** A Pathseal router that names the federation's caches reports through any Pathseal peer, even if it can reach only a standard cache itself.
+A Pathseal peer's own routes under the key hold the drain, and that peer sends retired routes unsigned to such a router. What is left needs both:
+no Pathseal cache in the router's configuration, and a slow peer of another vendor. The argument above covers that case.
