@@ -27,7 +27,7 @@ var (
 	firstSeed    = flag.Uint64("seed", 0, "first seed of TestNewSeeds (default: a random one)")
 	scenarioPath = flag.String("scenario", "", "file that TestScenarioFile runs")
 	shouldReduce = flag.Bool("reduce", true, "reduce each failing scenario")
-	shouldKeep   = flag.Bool("keep", false, "keep the lab and the log of each run, other than those of a reduction")
+	shouldKeep   = flag.Bool("keep", false, "keep the lab and the log of a run that passes, too")
 )
 
 // runTimeout ends a run in which virtual time has stopped. It is real time, and far above what a busy machine needs.
@@ -49,16 +49,15 @@ func getSimulator(t *testing.T) simulator.Executable {
 	return executable
 }
 
-// runScenario calls inspect, unless it is nil, before it removes the run's directory.
-func runScenario(t *testing.T, s scenario.Scenario, inspect func(directory string)) scenario.Result {
+// runScenario removes the run's directory unless shouldKeepDirectory returns true.
+func runScenario(t *testing.T, s scenario.Scenario, shouldKeepDirectory func(string, scenario.Result) bool) scenario.Result {
 	executable, directory := getSimulator(t), testutil.Must(simulator.CreateDirectory())
 	ctx, cancel := context.WithTimeout(t.Context(), runTimeout+s.MinDuration.Duration()/50)
 	defer cancel()
 	result, err := executable.RunScenario(ctx, s, directory)
-	if inspect != nil {
-		inspect(directory)
-	}
-	if inspect == nil || !*shouldKeep {
+	if shouldKeepDirectory(directory, result) {
+		t.Logf("the lab and the log are in %s", directory)
+	} else {
 		require.NoError(t, os.RemoveAll(directory))
 	}
 	require.NoError(t, err)
@@ -66,20 +65,16 @@ func runScenario(t *testing.T, s scenario.Scenario, inspect func(directory strin
 }
 
 // requireNoFinding prints a reduced scenario if s fails.
-func requireNoFinding(t *testing.T, s scenario.Scenario) scenario.Result {
-	result := runScenario(t, s, func(directory string) {
-		if *shouldKeep {
-			t.Logf("the lab and the log are in %s", directory)
-		}
-	})
+func requireNoFinding(t *testing.T, s scenario.Scenario) {
+	result := runScenario(t, s, func(_ string, result scenario.Result) bool { return *shouldKeep || len(result.Findings) > 0 })
 	t.Logf("%d steps, %v of virtual time, %d acknowledged commands, %d revoked keys",
 		len(s.Steps), result.VirtualDuration.Round(time.Second), result.AcknowledgedCount, result.RevokedKeyCount)
 	if len(result.Findings) == 0 {
-		return result
+		return
 	}
 	if rule := result.Findings[0].Rule; *shouldReduce && s.MinDuration == 0 {
 		s = scenario.Reduce(s, func(candidate scenario.Scenario) bool {
-			candidateResult := runScenario(t, candidate, nil)
+			candidateResult := runScenario(t, candidate, func(string, scenario.Result) bool { return false })
 			if candidateResult.ViolatesRule(rule) {
 				result = candidateResult
 			}
@@ -89,8 +84,7 @@ func requireNoFinding(t *testing.T, s scenario.Scenario) scenario.Result {
 	for _, finding := range result.Findings {
 		t.Errorf("FINDING %s", finding)
 	}
-	t.Fatalf("save this scenario as FILE, and run it with 'make simulate SIMULATE=\"-scenario FILE -keep\"':\n%s", s.Format())
-	return result
+	t.Fatalf("save this scenario as FILE, and run it with 'make simulate SIMULATE=\"-scenario FILE\"':\n%s", s.Format())
 }
 
 func runSeeds(t *testing.T, profile scenario.Profile, first uint64, count int) {
@@ -134,10 +128,11 @@ func TestScenarioDeterminesTheLog(t *testing.T) {
 	t.Parallel()
 	var logs [2][]string
 	for index := range logs {
-		runScenario(t, scenario.Generate(scenario.ProfilePromised, max(*firstSeed, 2)), func(directory string) {
+		runScenario(t, scenario.Generate(scenario.ProfilePromised, max(*firstSeed, 2)), func(directory string, _ scenario.Result) bool {
 			log := string(testutil.Must(os.ReadFile(filepath.Join(directory, simulator.LogFileName))))
 			log = regexp.MustCompile(`"pid":\d+`).ReplaceAllString(strings.ReplaceAll(log, directory, ""), "")
 			logs[index] = strings.Split(log, "\n")
+			return false
 		})
 	}
 	require.Greater(t, len(logs[0]), 100)

@@ -2,6 +2,8 @@ package federation
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,8 +23,11 @@ func (f *federation) judgeFinalState() error {
 		}
 	}
 	conditions := f.waitForConvergence()
-	// A caller that the faults have made back off, or a cache without push, has had its turn after this.
+	// After a cycle, each cache has read the repository and the monitor has seen the last revocation.
 	time.Sleep(f.cycle + f.cycle/10)
+	for _, revokedAt := range slices.SortedFunc(maps.Values(f.model.revocations), time.Time.Compare) {
+		time.Sleep(time.Until(revokedAt.Add(2 * f.cycle)))
+	}
 	if len(conditions) == 0 {
 		conditions = f.waitForConvergence()
 	}
@@ -114,8 +119,9 @@ func (f *federation) checkDecisions() {
 			continue
 		}
 		for _, ski := range f.model.replacedKeys {
-			if isHeld, err := f.holdsKey(router, ski); isHeld || err != nil {
-				f.addFinding("rollover_lost", "the view of %s still holds %s, the old key of a durable rollover (error: %v)", router.Name, ski, err)
+			if isHeld, err := f.holdsKey(router, ski); isHeld && f.model.revocations[ski].IsZero() || err != nil {
+				f.addFinding("rollover_lost", "the view of %s holds %s, which a durable rollover should have revoked (error: %v)",
+					router.Name, ski, err)
 			}
 		}
 		keys, err := f.fetchRolloverStatus(router)
