@@ -100,10 +100,14 @@ func (g *generator) drawTopology() {
 	if g.Profile == ProfileRotations {
 		networkCount = 3
 	}
+	signingShare := 0.8
+	if g.isUnrestricted() {
+		signingShare = choose(g, 0.5, 0.9)
+	}
 	routersByNetwork := make([][]Router, networkCount)
 	for network := range networkCount {
 		for index := range choose(g, 1, 1, 1, 2) {
-			router := Router{fmt.Sprintf("%c%d", 'a'+network, index+1), uint32(firstASN + network), network < 2 && index == 0 || g.drawBool(0.8)}
+			router := Router{fmt.Sprintf("%c%d", 'a'+network, index+1), uint32(firstASN + network), network < 2 && index == 0 || g.drawBool(signingShare)}
 			routersByNetwork[network], t.Routers = append(routersByNetwork[network], router), append(t.Routers, router)
 			if router.Signing {
 				g.signers = append(g.signers, router)
@@ -131,7 +135,7 @@ func (g *generator) drawEpisodes() {
 	g.faults = g.drawSubset(g.faults...)
 	addFaults := choose(g, g.addIndependentFaults, g.addIndependentFaults, g.addIsolation)
 	if g.isUnrestricted() {
-		addFaults = choose(g, g.addIndependentFaults, g.addIsolation, g.addDisaster)
+		addFaults = choose(g, g.addIndependentFaults, g.addReplicaOutages, g.addIsolation, g.addIsolation, g.addDisaster, g.addDisaster)
 	}
 	subject, at := choose(g, g.signers...), config.Duration(3*g.cycle)
 	for range 1 + g.IntN(3) {
@@ -159,6 +163,15 @@ func (g *generator) drawEpisodes() {
 func (g *generator) addIndependentFaults(subject Router, command Step) {
 	for range g.IntN(5) {
 		g.Steps = append(g.Steps, g.aimFault(g.drawFault(subject), command))
+	}
+}
+
+// addReplicaOutages stops overlapping groups of replicas.
+func (g *generator) addReplicaOutages(_ Router, command Step) {
+	for range 2 + g.IntN(2) {
+		fault := Step{Action: choose(g, ActionStop, ActionCrash, ActionPowerLoss, ActionPause), Nodes: g.drawReplicas(choose(g, 1, 1, 2, 3))}
+		fault.Duration = choose(g, g.drawDuration(time.Second, g.cycle), g.drawDuration(3*g.cycle, 6*g.cycle))
+		g.Steps = append(g.Steps, g.aimFault(fault, command))
 	}
 }
 
@@ -243,6 +256,9 @@ func (g *generator) drawCommand(action Action, subject Router, at config.Duratio
 		step.Action, step.Router = choose(g, ActionFreeze, ActionResume), ""
 	case ActionToggleROA:
 		step.Router, step.Nodes = "", listCAs(firstASN)
+		if g.isUnrestricted() && g.drawBool(0.5) {
+			step.Nodes = step.Nodes[:1] // The operator forgets the standby.
+		}
 	}
 	return step
 }
