@@ -19,7 +19,11 @@ const commandCycleCount = 12
 
 // sendCommand runs a command on the lab, and reports whether it was acknowledged.
 func (f *federation) sendCommand(output any, arguments ...string) bool {
-	err := f.runCommand(commandCycleCount*f.cycle, output, append(slices.Clone(arguments), "--lab", f.lab.Directory)...)
+	arguments = append(slices.Clone(arguments), "--lab", f.lab.Directory)
+	return f.countAcknowledgement(f.runCommand(commandCycleCount*f.cycle, output, arguments...))
+}
+
+func (f *federation) countAcknowledgement(err error) bool {
 	if err == nil {
 		f.result.AcknowledgedCount++
 	}
@@ -28,7 +32,7 @@ func (f *federation) sendCommand(output any, arguments ...string) bool {
 
 // runOperatorStep tells the model what was acknowledged. A command that fails may or may not take effect.
 func (f *federation) runOperatorStep(step scenario.Step, router *node, nodes []*node) error {
-	if router == nil && (slices.Contains(scenario.KeyActions, step.Action) || step.Action == scenario.ActionTakeover) {
+	if router == nil && slices.Contains(scenario.KeyActions, step.Action) {
 		return fmt.Errorf("action %q needs a router", step.Action)
 	}
 	switch step.Action {
@@ -37,26 +41,22 @@ func (f *federation) runOperatorStep(step scenario.Step, router *node, nodes []*
 	case scenario.ActionQuarantine:
 		f.quarantineRouter(router, step.Duration.Duration())
 	case scenario.ActionRevoke:
-		var status api.RouterStatus
-		if f.fetchJSON(router, api.PathRouterStatus, &status) == nil && !status.SigningSKI.IsZero() &&
-			f.sendCommand(nil, append([]string{"key", "revoke", status.SigningSKI.String()}, step.Flags...)...) {
-			f.model.addRevocation(status.SigningSKI)
-		}
+		f.revokeSigningKey(router, step.Flags)
+	case scenario.ActionRevokeMember:
+		f.revokeMember(router.ASN)
 	case scenario.ActionCARollover:
-		name := "ta"
+		flags := []string{"--wait", "--staging", (f.cycle / 5).String()}
 		if router != nil {
-			name = fmt.Sprint(router.ASN)
+			f.sendCommand(nil, append([]string{"ca", "rollover", fmt.Sprint(router.ASN)}, flags...)...)
+			break
 		}
-		if f.sendCommand(nil, "ca", "rollover", name, "--wait", "--staging", (f.cycle/5).String()) && slices.Contains(step.Flags, "--finish") {
+		command := []string{"ca", "rollover", f.listAnchors()[0].Name}
+		if f.sendAnchorCommand(slices.Concat(command, flags)...) && len(step.Flags) > 0 {
 			time.Sleep(f.cycle)
-			f.sendCommand(nil, "ca", "rollover", name, "--wait", "--finish")
+			f.sendAnchorCommand(append(command, "--wait", "--finish")...)
 		}
 	case scenario.ActionTakeover:
-		cas := f.listMemberCAs(router.ASN)
-		if active, _ := f.fetchFromActiveCA(router.ASN, api.PathRollovers, nil); active == cas[1] || !cas[1].isRunning() {
-			slices.Reverse(cas)
-		}
-		f.sendCommand(nil, "ca", "takeover", cas[1].Name)
+		f.takeOver(router)
 	case scenario.ActionFreeze, scenario.ActionResume:
 		send := func() bool { return f.sendCommand(nil, "schedule", string(step.Action)) }
 		f.model.freeze.writeValue(step.Action == scenario.ActionFreeze, send)
@@ -66,6 +66,32 @@ func (f *federation) runOperatorStep(step scenario.Step, router *node, nodes []*
 		return fmt.Errorf("unknown action %q", step.Action)
 	}
 	return nil
+}
+
+func (f *federation) revokeSigningKey(router *node, flags []string) {
+	var status api.RouterStatus
+	if f.fetchJSON(router, api.PathRouterStatus, &status) != nil || status.SigningSKI.IsZero() {
+		return
+	}
+	arguments := append([]string{"key", "revoke", status.SigningSKI.String()}, flags...)
+	if isFederation := slices.Contains(flags, "--as-federation"); isFederation && f.sendAnchorCommand(arguments...) ||
+		!isFederation && f.sendCommand(nil, arguments...) {
+		f.model.addRevocation(status.SigningSKI)
+	}
+}
+
+// takeOver activates the standby CA of router's network or, if router is nil, the standby trust anchor.
+func (f *federation) takeOver(router *node) {
+	if router == nil {
+		anchors := f.listAnchors()
+		f.sendAnchorCommand("ca", "takeover", anchors[len(anchors)-1].Name)
+		return
+	}
+	cas := f.listMemberCAs(router.ASN)
+	if active, _ := f.fetchFromActiveCA(router.ASN, api.PathRollovers, nil); active == cas[1] || !cas[1].isRunning() {
+		slices.Reverse(cas)
+	}
+	f.sendCommand(nil, "ca", "takeover", cas[1].Name)
 }
 
 func (f *federation) startRollover(router *node, flags ...string) bool {

@@ -149,6 +149,11 @@ func (f *federation) createLab() error {
 	if f.lab, err = inventory.Load(labDirectory); err != nil {
 		return err
 	}
+	if f.scenario.HasStandbyAnchor {
+		if err := f.describeStandbyAnchor(); err != nil {
+			return err
+		}
+	}
 	for _, description := range f.lab.Nodes {
 		if err := f.addNode(description); err != nil {
 			return err

@@ -18,6 +18,8 @@ type model struct {
 	signingKeys map[*node][]keyUse
 	// rolloverCounts and pendingRolloverCounts count the ended and the running 'rollover start' commands.
 	rolloverCounts, pendingRolloverCounts map[*node]int
+	// revokedMembers holds the networks that may be revoked. Their nodes are not judged.
+	revokedMembers map[uint32]bool
 	// servedAt is the last time at which the repository served, or had too few replicas.
 	servedAt            time.Time
 	freeze, hasExtraROA *register
@@ -30,7 +32,8 @@ type keyUse struct {
 
 func newModel(cycle time.Duration) model {
 	return model{
-		cycle: cycle, revocations: map[keymodel.SKI]time.Time{}, signingKeys: map[*node][]keyUse{},
+		cycle: cycle, revokedMembers: map[uint32]bool{},
+		revocations: map[keymodel.SKI]time.Time{}, signingKeys: map[*node][]keyUse{},
 		rolloverCounts: map[*node]int{}, pendingRolloverCounts: map[*node]int{}, freeze: &register{}, hasExtraROA: &register{},
 	}
 }

@@ -39,7 +39,7 @@ func (f *federation) checkRouters() {
 	var group sync.WaitGroup
 	for _, description := range f.lab.Nodes {
 		n := f.nodes[description.ID]
-		if n.isRunning() && n.HasAuditedStatus() {
+		if n.isRunning() && n.HasAuditedStatus() && n.ID != scenario.StandbyAnchorID {
 			group.Go(func() { f.recordStatus(n) })
 		}
 		if n.Role == identity.RoleRouter {

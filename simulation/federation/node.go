@@ -125,7 +125,7 @@ func (f *federation) startNode(n *node) {
 			return
 		}
 		n.process = nil
-		if n.machine.WallClockOffset == 0 {
+		if n.machine.WallClockOffset == 0 && !f.model.revokedMembers[n.ASN] {
 			f.addFinding("process_exited", "%s: %s", n.ID, strings.TrimSpace(output.String()))
 		}
 		time.Sleep(restartDelay)

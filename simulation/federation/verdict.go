@@ -77,7 +77,9 @@ func (f *federation) waitForConvergence() (conditions []string) {
 }
 
 func (f *federation) checkConvergence(n *node) error {
-	if n.Role != identity.RoleRouter {
+	if f.model.revokedMembers[n.ASN] {
+		return nil
+	} else if n.Role != identity.RoleRouter {
 		return f.fetchJSON(n, daemon.ReadyPath, nil)
 	}
 	var status api.RouterStatus
@@ -87,7 +89,8 @@ func (f *federation) checkConvergence(n *node) error {
 	case status.SynchronizedPeerCount < status.PeerCount || status.QueuedCount > 0 || status.Routes.Received.Pending > 0:
 		return fmt.Errorf("%d of %d sessions are synchronized, %d prefixes queued and %d routes pending",
 			status.SynchronizedPeerCount, status.PeerCount, status.QueuedCount, status.Routes.Received.Pending)
-	case n.initialStatus != nil && status.Routes.Best != n.initialStatus.Routes.Best:
+	case n.initialStatus != nil && status.Routes.Best != n.initialStatus.Routes.Best &&
+		(len(f.model.revokedMembers) == 0 || status.Routes.Best.Sum() != n.initialStatus.Routes.Best.Sum()):
 		return fmt.Errorf("the best routes are %+v, expected %+v", status.Routes.Best, n.initialStatus.Routes.Best)
 	case !n.Signing:
 		return nil
@@ -106,7 +109,7 @@ func (f *federation) checkConvergence(n *node) error {
 	case status.SigningSKI.IsZero() || status.SigningSKI != keys.ActiveSKI || !keys.StandbyStaged:
 		return fmt.Errorf("it signs with %s, the active key is %s, and standby_staged is %t",
 			status.SigningSKI, keys.ActiveSKI, keys.StandbyStaged)
-	case len(status.View.Fallbacks) > 0 || status.Routes.Received.Invalid > 0:
+	case len(f.model.revokedMembers) == 0 && (len(status.View.Fallbacks) > 0 || status.Routes.Received.Invalid > 0):
 		return fmt.Errorf("%d fallbacks are in effect and %d routes invalid", len(status.View.Fallbacks), status.Routes.Received.Invalid)
 	}
 	return nil
@@ -115,7 +118,7 @@ func (f *federation) checkConvergence(n *node) error {
 // checkDecisions compares the converged federation with the model.
 func (f *federation) checkDecisions() {
 	for _, router := range f.listNodes(identity.RoleRouter) {
-		if !router.Signing {
+		if !router.Signing || f.model.revokedMembers[router.ASN] {
 			continue
 		}
 		for _, ski := range f.model.replacedKeys {
@@ -130,7 +133,8 @@ func (f *federation) checkDecisions() {
 		}
 		var status api.RouterStatus
 		err = f.fetchJSON(router, api.PathRouterStatus, &status)
-		if roa := f.model.hasExtraROA; !roa.isUncertain && (!router.showsROA(status, roa.value) || err != nil) {
+		if roa := f.model.hasExtraROA; !roa.isUncertain && len(f.model.revokedMembers) == 0 &&
+			(!router.showsROA(status, roa.value) || err != nil) {
 			f.addFinding("roa_change_lost", "%s has %d ROAs and began with %d; the extra ROA is expected: %t (error: %v)",
 				router.Name, status.View.ROACount, router.initialStatus.View.ROACount, roa.value, err)
 		}

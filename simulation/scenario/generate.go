@@ -133,6 +133,9 @@ func (g *generator) drawEpisodes() {
 	g.commands = g.drawSubset(ActionRollover, ActionRollover, ActionRollover, ActionQuarantine, ActionRevoke, ActionCARollover,
 		ActionCARollover, ActionTakeover, ActionFreeze, ActionToggleROA)
 	g.faults = g.drawSubset(g.faults...)
+	if g.HasStandbyAnchor = g.isUnrestricted() && g.drawBool(0.4); g.HasStandbyAnchor {
+		g.commands = append(g.commands, ActionRevokeMember, ActionCARollover, ActionTakeover)
+	}
 	addFaults := choose(g, g.addIndependentFaults, g.addIndependentFaults, g.addIsolation)
 	if g.isUnrestricted() {
 		addFaults = choose(g, g.addIndependentFaults, g.addReplicaOutages, g.addIsolation, g.addIsolation, g.addDisaster, g.addDisaster)
@@ -219,7 +222,11 @@ func (g *generator) addDisaster(subject Router, command Step) {
 			caches = append(caches, id)
 		}
 	}
-	for _, nodes := range [][]string{{"ca:ta"}, cas[:1], cas[1:], caches, {"router:" + choose(g, g.signers...).Name}} {
+	groups := [][]string{{"ca:ta"}, cas[:1], cas[1:], caches, {"router:" + choose(g, g.signers...).Name}}
+	if g.HasStandbyAnchor {
+		groups = append(groups, []string{StandbyAnchorID})
+	}
+	for _, nodes := range groups {
 		fault := Step{At: at, Action: ActionCrash, Nodes: nodes, Disk: choose(g, "", "", DiskWiped, DiskRestored)}
 		fault.Duration = choose(g, config.Duration(time.Second), g.drawDuration(2*g.cycle, 6*g.cycle))
 		if fault.Disk == DiskRestored {
@@ -251,6 +258,10 @@ func (g *generator) drawCommand(action Action, subject Router, at config.Duratio
 	case ActionCARollover:
 		if g.drawBool(0.25) {
 			step.Router, step.Flags = "", choose(g, nil, []string{"--finish"})
+		}
+	case ActionTakeover:
+		if g.HasStandbyAnchor && g.drawBool(0.5) {
+			step.Router = ""
 		}
 	case ActionFreeze:
 		step.Action, step.Router = choose(g, ActionFreeze, ActionResume), ""

@@ -16,6 +16,9 @@ import (
 // ReplicaCount is the number of replicas of a lab.
 const ReplicaCount = 5
 
+// StandbyAnchorID is the node that Scenario.HasStandbyAnchor adds.
+const StandbyAnchorID = "ca:ta-standby"
+
 // Profile selects the faults and the rules of a scenario.
 type Profile string
 
@@ -37,18 +40,19 @@ type Action string
 
 // The operator's commands. All name a Router, or the network through that router.
 const (
-	ActionRollover   Action = "rollover"    // Flags go to 'rollover start'
-	ActionQuarantine Action = "quarantine"  // a rollover follows after Duration
-	ActionRevoke     Action = "revoke"      // the key with which Router signs; Flags go to 'key revoke'
-	ActionCARollover Action = "ca_rollover" // of the trust anchor if Router is empty, then with the flag --finish too
-	ActionTakeover   Action = "takeover"
-	ActionFreeze     Action = "freeze"
-	ActionResume     Action = "resume"
-	ActionToggleROA  Action = "toggle_roa" // adds or removes a ROA of the first network, in the files of Nodes
+	ActionRollover     Action = "rollover"    // Flags go to 'rollover start'
+	ActionQuarantine   Action = "quarantine"  // a rollover follows after Duration
+	ActionRevoke       Action = "revoke"      // the key with which Router signs; Flags go to 'key revoke'
+	ActionCARollover   Action = "ca_rollover" // of the trust anchor if Router is empty, then with the flag --finish too
+	ActionTakeover     Action = "takeover"    // of the trust anchor if Router is empty
+	ActionRevokeMember Action = "revoke_member"
+	ActionFreeze       Action = "freeze"
+	ActionResume       Action = "resume"
+	ActionToggleROA    Action = "toggle_roa" // adds or removes a ROA of the first network, in the files of Nodes
 )
 
 // KeyActions lists the commands that replace a router's key.
-var KeyActions = []Action{ActionRollover, ActionQuarantine, ActionRevoke}
+var KeyActions = []Action{ActionRollover, ActionQuarantine, ActionRevoke, ActionRevokeMember}
 
 // The faults. All act on Nodes for Duration.
 const (
@@ -128,7 +132,8 @@ type Scenario struct {
 	Seed  uint64          `json:"seed"`
 	Cycle config.Duration `json:"cycle"`
 	// LabFlags go to 'lab init'.
-	LabFlags []string `json:"lab_flags"`
+	LabFlags         []string `json:"lab_flags"`
+	HasStandbyAnchor bool     `json:"standby_anchor,omitempty"`
 	// MinDuration is how long the federation runs even if all steps have ended.
 	MinDuration config.Duration `json:"min_duration,omitzero"`
 	// PauseWhenIdle pauses every node from a cycle after a step until half a cycle before the next, which saves CPU.
@@ -179,10 +184,11 @@ func (s Scenario) CanLoseWrites() bool {
 func (s Scenario) HasStep(matches func(Step) bool) bool { return slices.ContainsFunc(s.Steps, matches) }
 
 // IsAuditable reports whether the audit's assumptions hold: it needs every acknowledged write, compares the
-// timestamps of routers and CAs, and learns of revocations only from the members' CAs.
+// timestamps of routers and CAs, knows one trust anchor, and learns of revocations only from the members' CAs.
 func (s Scenario) IsAuditable() bool {
-	return !s.CanLoseWrites() && !s.HasStep(func(step Step) bool {
-		return step.Action == ActionClock && step.CountReplicas() < len(step.Nodes) || slices.Contains(step.Flags, "--as-federation")
+	return !s.CanLoseWrites() && !s.HasStandbyAnchor && !s.HasStep(func(step Step) bool {
+		return step.Action == ActionRevokeMember ||
+			step.Action == ActionClock && step.CountReplicas() < len(step.Nodes) || slices.Contains(step.Flags, "--as-federation")
 	})
 }
 
