@@ -24,6 +24,8 @@ holders that push what the repository lacks. [member-log](member-log.md) and [fe
   the log had a decision and the fork had its replay, so that counted as a later change, and the write that had replaced it was skipped. Replays now carry the hash
   of the origin. One seed of 400 still failed, where the fork had overruled the decision before it reached it; origins that wait for their replay are now no
   conflict either. 1,100 seeds then passed.
+- **Refusing every push that a replaced key had signed last.** The simulator lost a freeze (seed 7101 of `unrestricted`): the recovery had also lost a CA key rollover,
+  and the federation's log returned first. A CA now adds an empty commit under its current key, and a key whose replacement was itself restored still merges.
 - **Saving the archive twice a second.** A cache that was killed right after a revocation had not saved it, and the script of 11 still failed. Each read now starts a round.
 - **Deleting the CAs' copies of the ledger.** A seed has no quarantines, so a recovery from before the upgrade would have lost them, as would any recovery while a
   replica still runs v0.3.0. A CA now pushes its copy to the merge that a returning replica uses. That removed its own restoration and the need to take the lease back.

@@ -55,15 +55,31 @@ func (s *state) checkLogSigner(issuers issuerIndex, id authority.ID, signer mode
 	isCertified := slices.ContainsFunc(s.addRolloverKeys(id.ASN, issuers[id.ASN]), func(certificate *rpki.Certificate) bool {
 		return certificate.SKI == signer && (id.ASN == 0 || certificate.GetEnrolmentSKI() == id.Enrolment)
 	})
+	// After a recovery, the federation's log can certify a key before the trust anchor has published it again.
+	member := s.Ledger.GetMember(id.ASN)
+	isCertified = isCertified || id.ASN != 0 && member.EnrolmentSKI == id.Enrolment && slices.Contains(member.CAKeys, signer)
 	wasAnchor := func(certificate *x509.Certificate) bool { return slices.Equal(certificate.SubjectKeyId, signer[:]) }
 	switch {
-	case s.Ledger.GetMember(id.ASN).IsCAKeyEnded(signer, id.Enrolment),
+	case member.IsCAKeyEnded(signer, id.Enrolment),
 		!isCertified && id.ASN == 0 && slices.ContainsFunc(s.listAnchorCertificates(), wasAnchor):
 		return httpapi.Errorf(http.StatusForbidden, "key %s of %s is revoked or replaced", signer, id)
 	case !isCertified:
 		return httpapi.Errorf(http.StatusTooEarly, "the trust anchor has not published key %s for %s", signer, id)
 	}
 	return nil
+}
+
+// restoredKeyPeriod is how long a member's CA key may still sign pushed commits after the restoration of its replacement.
+const restoredKeyPeriod = 7 * 24 * time.Hour
+
+// isReplacementRestored reports whether a recent recovery had lost the replacement of a member's CA key. That key has signed
+// commits which were lost too, and a holder may lack the next key's.
+func (s *state) isReplacementRestored(asn uint32, ski model.SKI, now time.Time) bool {
+	if asn == 0 || !slices.Contains(s.Ledger.GetMember(asn).EndedCAKeys, ski) {
+		return false
+	}
+	entries, _ := s.Ledger.ListEntries(ledger.Query{Member: asn, Kinds: []ledger.Kind{ledger.KindCAKeyReplaced}, SKI: ski}, 1)
+	return len(entries) > 0 && entries[0].Imported && now.Sub(entries[0].Time) < restoredKeyPeriod
 }
 
 // admitEvents returns the ledger's part of events, as a command that also fails if the ledger changes for the writer's member.
@@ -143,7 +159,12 @@ func (s *state) buildLogMerge(
 	log := s.getLog(id)
 	missing := log.Chain.GetHead().SelectMissing(sequence)
 	commits = commits[len(commits)-len(missing):]
-	checkSigner := func(signer model.SKI) error { return s.checkLogSigner(issuers, id, signer) }
+	checkSigner := func(signer model.SKI) error {
+		if s.isReplacementRestored(id.ASN, signer, now) {
+			return nil
+		}
+		return s.checkLogSigner(issuers, id, signer)
+	}
 	signerError := authority.CheckSigners(commits, checkSigner)
 	if httpapi.GetStatus(signerError) == http.StatusTooEarly { // The commits before a key's first may introduce it.
 		for len(commits) > 0 && checkSigner(commits[len(commits)-1].Signer) != nil {

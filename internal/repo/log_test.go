@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"crypto"
 	"crypto/rand"
 	"net/http"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/authority/logtest"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -190,5 +192,37 @@ func TestHolderRestoresLostCommitsAndTheirLedgerEntries(t *testing.T) {
 			require.Equal(t, ledger.CauseEmergency, restored.Cause)
 			require.True(t, restored.Imported && restored.Revocation.At.Before(revokedAt), "%+v", restored)
 		})
+	}
+}
+
+func TestLostCommitsOfAReplacedKeyReturnOnlyThroughItsCAOrWithTheLostReplacement(t *testing.T) {
+	for name, test := range map[string]struct{ isReplacementLost, holdsNextKey, isRestored bool }{
+		"cache, lost replacement": {isReplacementLost: true, isRestored: true},
+		"CA":                      {holdsNextKey: true, isRestored: true},
+		"former key alone":        {},
+	} {
+		initial, member := newCertifiedState(t, authorityFormatVersion)
+		repository, signer := newMemoryRepository(initial.state), member.Key
+		holder := testutil.Must(logclient.Open(logclient.Options[logtest.Values]{
+			ID: member.getLogID(), Fold: logtest.Fold{}, Repository: repository,
+			GetSigner: func() crypto.Signer { return signer }, IsTrustedKey: func(model.SKI) bool { return true },
+		}))
+		require.NoError(t, attemptCommit(t, holder, setValue("name", "kept")))
+		recovered := *repository.state
+		require.NoError(t, attemptCommit(t, holder, setValue("name", "lost")))
+
+		next := getTestKeys().otherMember
+		if test.holdsNextKey {
+			signer = next
+		}
+		certification := ledger.Entry{
+			Kind: ledger.KindMemberCertified, Member: firstASN, EnrolmentSKI: member.Certificate.SKI,
+			SKI: testutil.Must(rpki.ComputeSKI(next.Public())),
+		}
+		recovered.Ledger = *recovered.Ledger.ApplyEntries(certification, ledger.Entry{
+			Kind: ledger.KindCAKeyReplaced, Member: firstASN, SKI: member.Certificate.SKI, Time: time.Now(), Imported: test.isReplacementLost,
+		})
+		repository.state = &recovered
+		require.Equal(t, test.isRestored, synchronizeLog(t, holder).State["name"] == "lost", name)
 	}
 }

@@ -5,6 +5,7 @@ package logclient
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -44,8 +45,8 @@ type logCopy[State any] struct {
 	id           authority.ID
 	fold         authority.Fold[State]
 	isTrustedKey func(model.SKI) bool
-	// canReplay makes the copy read Chain.Forked, and keep its view until those are replayed.
-	canReplay bool
+	// getSigner, unless it is nil, makes the copy read Chain.Forked, and keep its view until those are replayed.
+	getSigner func() crypto.Signer
 	logger    *slog.Logger
 	// file is nil without a directory.
 	file *durable.AppendFile
@@ -185,7 +186,7 @@ func (c *logCopy[State]) readCommits(
 	ctx context.Context, repository Repository, base *snapshot[State], wait time.Duration,
 ) (next *snapshot[State], links []authority.Link, page api.LogPage, err error) {
 	read := api.LogRead{
-		Log: c.id, Revision: base.chain.GetRevision(), Hash: base.chain.GetHash(), IncludesForked: c.canReplay,
+		Log: c.id, Revision: base.chain.GetRevision(), Hash: base.chain.GetHash(), IncludesForked: c.getSigner != nil,
 		WaitSeconds: wait.Seconds(), Epoch: base.view.Epoch, ForkedCount: len(base.chain.Forked),
 	}
 	var contents [][]byte
@@ -204,7 +205,7 @@ func (c *logCopy[State]) readCommits(
 			return nil, nil, page, cmp.Or(err, fmt.Errorf("the repository answered with a commit before revision %d", read.Revision+1))
 		}
 		read.Revision, read.Hash = last.Revision, last.Hash
-		isComplete = last.Revision >= page.Head.Revision && (page.ForkedCount == 0 || !c.canReplay)
+		isComplete = last.Revision >= page.Head.Revision && (page.ForkedCount == 0 || c.getSigner == nil)
 	}
 	if next, links, err = c.extendSnapshot(base, contents, c.isTrustedKey); err != nil {
 		return nil, nil, page, err
@@ -230,14 +231,16 @@ func (c *logCopy[State]) mergeWithRepository(
 	history := c.listHistory(base.chain)
 	missing := head.SelectMissing(history)
 	shared := history[:len(history)-len(missing)]
-	var result api.LogPushResult
-	for rest := authority.ListContents(missing, math.MaxInt); len(rest) > 0 && result.Refusal == ""; {
-		push := api.LogPush{Log: c.id, Commits: rest[:authority.CountPushable(rest)]}
-		var err error
-		if result, err = repository.PushLog(ctx, push); err != nil {
-			return nil, nil, fmt.Errorf("push %d commits of %s that the repository has lost: %w", len(rest), c.id, err)
+	result, err := c.pushLinks(ctx, repository, missing)
+	if err == nil && result.Refusal != "" && c.getSigner != nil { // The last signer may be a key that this host has replaced.
+		var cover authority.Link
+		empty := authority.Commit{Log: c.id, Revision: base.chain.GetRevision() + 1, Previous: base.chain.GetHash(), Time: time.Now()}
+		if cover, err = empty.Encode(c.getSigner()); err == nil {
+			result, err = c.pushLinks(ctx, repository, append(slices.Clip(missing), cover))
 		}
-		rest = rest[len(push.Commits):]
+	}
+	if err != nil {
+		return nil, nil, err
 	}
 	if result.Refusal != "" {
 		c.logger.Warn("lost commits discarded", "log", c.id.String(), "count", len(missing), "reason", result.Refusal)
@@ -259,6 +262,19 @@ func (c *logCopy[State]) mergeWithRepository(
 		shared, links = history, slices.DeleteFunc(links, func(link authority.Link) bool { return link.Revision <= base.chain.GetRevision() })
 	}
 	return next, slices.Concat(shared, links), nil
+}
+
+func (c *logCopy[State]) pushLinks(
+	ctx context.Context, repository Repository, links []authority.Link,
+) (result api.LogPushResult, err error) {
+	for rest := authority.ListContents(links, math.MaxInt); len(rest) > 0 && result.Refusal == ""; {
+		push := api.LogPush{Log: c.id, Commits: rest[:authority.CountPushable(rest)]}
+		if result, err = repository.PushLog(ctx, push); err != nil {
+			return result, fmt.Errorf("push %d commits of %s that the repository has lost: %w", len(rest), c.id, err)
+		}
+		rest = rest[len(push.Commits):]
+	}
+	return result, nil
 }
 
 // listHistory returns the links of chain, after the earlier ones that the file has.

@@ -104,7 +104,7 @@ func Open[State any](options Options[State]) (*Log[State], error) {
 	}
 	l := &Log[State]{options: options, commitSlot: make(chan struct{}, 1)}
 	l.copy = &logCopy[State]{
-		id: options.ID, fold: options.Fold, isTrustedKey: options.IsTrustedKey, canReplay: options.GetSigner != nil,
+		id: options.ID, fold: options.Fold, isTrustedKey: options.IsTrustedKey, getSigner: options.GetSigner,
 		logger: options.Logger, latest: new(snapshot[State]), changed: make(chan struct{}),
 	}
 	if options.Directory != "" {

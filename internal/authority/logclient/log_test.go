@@ -125,7 +125,7 @@ func TestRepositoryCannotDictateTheState(t *testing.T) {
 
 	repository.Restore(genuine) // The forged commit returns as a lost one.
 	commitEvents(t, log, logtest.NewEvent("name", "later"))
-	forger.copy.canReplay = false
+	forger.copy.getSigner = nil
 	testutil.Must(forger.copy.update(t.Context(), repository, 0))
 	require.Len(t, repository.Snapshot()[testID].Forked, 1)
 	require.Equal(t, logtest.Values{"name": "later"}, testutil.Must(log.Synchronize(t.Context())).State)
