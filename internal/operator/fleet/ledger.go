@@ -61,7 +61,8 @@ func callRepository[T any](ctx context.Context, f *Fleet, call func(*publication
 // HasMemberCredentials reports whether every daemon is reached with the credentials of one member.
 func (f *Fleet) HasMemberCredentials() bool { return f.operatorASN != identity.FederationASN }
 
-// findRepository returns a client of the first listed replica that has a quorum, or of the replicas that a listed CA names.
+// findRepository returns a client of the first listed replica that has a quorum, or of the replicas that a listed CA names,
+// or else of the remembered ones.
 func (f *Fleet) findRepository(ctx context.Context) (*publication.Client, error) {
 	credentials, err := f.GetCredentials()
 	if err != nil {
@@ -96,6 +97,13 @@ func (f *Fleet) findRepository(ctx context.Context) (*publication.Client, error)
 	})
 	if len(found) > 0 {
 		return <-found, nil
+	}
+	if len(f.rememberedReplicas) > 0 {
+		client := publication.NewClient(credentials, f.rememberedReplicas, repositoryCycle)
+		if _, err := client.ReadLedgerPosition(ctx); err == nil {
+			return client, nil
+		}
+		client.Close()
 	}
 	var notListed error = &config.InputError{Err: fmt.Errorf("%s has %w", f.source, ErrNoRepository)}
 	failures = slices.CompactFunc(slices.DeleteFunc(failures, func(err error) bool { return err == nil }),
