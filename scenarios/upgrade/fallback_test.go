@@ -33,9 +33,9 @@ func TestFallbackBetweenTwoReleasesKeepsEveryRoute(t *testing.T) {
 			f.waitUntilIdle()
 
 			node := f.FindNode("router:" + cutOffRouter)
-			connections := scenario.ListCutConnections(f.Inventory, scenario.ScopeCacheRouter, node)
+			connections := scenario.ListCutConnections(f.Inventory, scenario.ScopeView, node)
 			fault := inventory.FaultRecord{
-				ID: "caches", Phase: inventory.FaultStart, Type: scenario.TypePartition, Scope: scenario.ScopeCacheRouter, Nodes: []string{node.ID},
+				ID: "caches", Phase: inventory.FaultStart, Type: scenario.TypePartition, Scope: scenario.ScopeView, Nodes: []string{node.ID},
 			}
 			require.NoError(t, f.AppendFault(fault))
 			require.NoError(t, f.supervisor.BlockConnections(t.Context(), fault.ID, connections))
