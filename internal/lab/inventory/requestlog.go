@@ -9,8 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/revocation"
 )
 
 const requestLogName = "requests.jsonl"
@@ -26,11 +28,18 @@ type RequestRecord struct {
 	// Originations and Rollover are the bodies of api.PathOriginate and api.PathRollovers.
 	Originations []api.Origination    `json:"originations,omitempty"`
 	Rollover     *api.RolloverRequest `json:"rollover,omitempty"`
+	// RevokedSKI is set, without Node, for a revocation that goes to the replicas and so can precede its CA's event.
+	RevokedSKI model.SKI `json:"revoked_ski,omitzero"`
 }
 
 // ReadRequests returns the request log in the order of writing.
 func (m *Inventory) ReadRequests() ([]RequestRecord, error) {
 	return ReadLines(m.ResolvePath(requestLogName), Version, func(record *RequestRecord) int { return record.Version })
+}
+
+// RecordRevocation appends the request to revoke the key ski at the replicas.
+func (m *Inventory) RecordRevocation(ski model.SKI) error {
+	return m.appendLine(requestLogName, RequestRecord{Version: Version, Time: time.Now(), Path: revocation.PathRequest, RevokedSKI: ski})
 }
 
 // requestRecorder is an http.RoundTripper that appends each command to the request log before it

@@ -26,5 +26,6 @@ func openLabFleet(directory string, timeout time.Duration) (*fleet.Fleet, error)
 	daemons := fleet.OpenNodes("lab "+lab.Directory, nodes, lab.CloseClients, timeout)
 	daemons.GetCredentials = func() (*identity.Credentials, error) { return lab.LoadOperatorCredentials(identity.FederationASN) }
 	daemons.GetMemberCredentials = lab.LoadOperatorCredentials
+	daemons.RecordRevocation = lab.RecordRevocation
 	return daemons, nil
 }

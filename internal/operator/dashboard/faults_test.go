@@ -25,7 +25,9 @@ func blockConnections(t *testing.T, m *inventory.Inventory, ids []string, kinds 
 		return !isSelected || !slices.Contains(kinds, connection.Kind)
 	})
 	require.NoError(t, supervisor.NewClient(m).BlockConnections(t.Context(), fmt.Sprint(ids), connections))
-	return func() { require.NoError(t, supervisor.NewClient(m).UnblockConnections(t.Context(), fmt.Sprint(ids), connections)) }
+	return func() {
+		require.NoError(t, supervisor.NewClient(m).UnblockConnections(t.Context(), fmt.Sprint(ids), connections))
+	}
 }
 
 func formatRowSelector(router string) string {

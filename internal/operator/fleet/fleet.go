@@ -34,6 +34,8 @@ type Fleet struct {
 	Notify func(string)
 	// GetCredentials returns the credentials that read the ledger.
 	GetCredentials func() (*identity.Credentials, error)
+	// RecordRevocation, if set, precedes each revocation request to the replicas.
+	RecordRevocation func(model.SKI) error
 	// GetMemberCredentials is set if the fleet has an operator's credentials for every member.
 	GetMemberCredentials func(asn uint32) (*identity.Credentials, error)
 

@@ -116,6 +116,11 @@ func (f *Fleet) revokeAtReplicas(
 	if len(replicas) == 0 {
 		return receipt, errReplicasNotAsked
 	}
+	if f.RecordRevocation != nil {
+		if err := f.RecordRevocation(request.SKI); err != nil {
+			return receipt, err
+		}
+	}
 	client := publication.NewClient(credentials, replicas, repositoryCycle)
 	defer client.Close()
 	return client.RevokeKey(ctx, revocation.Request{SKI: request.SKI, Reason: request.Reason, SuspectedAt: request.SuspectedAt})

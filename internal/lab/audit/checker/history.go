@@ -81,7 +81,7 @@ func NewHistory(fabric *Fabric, origins *Origins, evidence []*Evidence) *History
 		slices.SortFunc(statuses, func(a, b inventory.StatusRecord) int { return a.End.Compare(b.End) })
 	}
 	h.cutOffPeriods, h.caOutages = h.findCutOffPeriods(), h.findCAOutages()
-	h.indexKeyEvents(events)
+	h.indexKeyEvents(append(events, listRequestedRevocations(evidence, events)...))
 	return h
 }
 

@@ -49,6 +49,23 @@ func listNamedPrefixes(evidence []*Evidence) (prefixes []netip.Prefix) {
 	return prefixes
 }
 
+// listRequestedRevocations returns, for each `key revoke` of a key in events, the event that its CA logs once it learns of it.
+func listRequestedRevocations(evidence []*Evidence, events []api.KeyEvent) (requested []api.KeyEvent) {
+	for _, host := range evidence {
+		for _, request := range host.Requests {
+			if request.RevokedSKI.IsZero() {
+				continue
+			}
+			if index := slices.IndexFunc(events, func(event api.KeyEvent) bool { return event.SKI == request.RevokedSKI }); index >= 0 {
+				requested = append(requested, api.KeyEvent{
+					Time: request.Time, Type: api.EventRevocationRequested, KeyID: events[index].KeyID, Router: events[index].Router, Emergency: true,
+				})
+			}
+		}
+	}
+	return requested
+}
+
 func (h *History) addRequest(request *inventory.RequestRecord) {
 	switch node := h.inventory.FindNode(request.Node); {
 	case node == nil:

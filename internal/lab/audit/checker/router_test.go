@@ -196,10 +196,21 @@ func TestUnexplainedChangeOutsideRolloverIsWarning(t *testing.T) {
 	}
 }
 
+// revokeAtReplicas requests the revocation of a key that leaves the view at second 110.
+func revokeAtReplicas(second int) func(*testLab) {
+	return func(l *testLab) {
+		l.stageNewKey()
+		l.addView(110, nil, l.newKey)
+		l.evidence.Requests = append(l.evidence.Requests, inventory.RequestRecord{Time: makeTime(second), RevokedSKI: l.newKey.SKI})
+	}
+}
+
 func TestP3InViews(t *testing.T) {
 	runLogCases(t, []logCase{
 		{"publication missing", "P3: lacks key", func(l *testLab) { l.addView(101, nil) }},
 		{"publication lost", "P3: lacks key", func(l *testLab) { l.stageNewKey(); l.addView(110, nil, l.newKey) }},
+		{"revoked at the replicas", "", revokeAtReplicas(109)},
+		{"lost before that revocation", "P3: lacks key", revokeAtReplicas(111)},
 		{"read misses an acknowledged write", "P3: acknowledged before it was read", func(l *testLab) { l.addView(101, nil).Position.Serial-- }},
 	})
 }
