@@ -51,7 +51,8 @@ type committer struct {
 	latest *decisions
 	// dueAt is zero while no commit is outstanding.
 	dueAt time.Time
-	// stored has the record and the routers that the repository is known to hold.
+	// stored has the record and the routers that the repository is known to hold, and the entries that it has accepted although
+	// the machines still list them. It ignores some for reasons that a member's copy of the ledger lacks.
 	stored decisions
 	// ledgerRevision is a revision of the log whose entries the copy of the ledger has. The log's commit lock guards it.
 	ledgerRevision uint64
@@ -76,7 +77,7 @@ func (c *committer) scheduleCommit(delay time.Duration) {
 	notify.Send(c.rescheduled)
 }
 
-// forgetStoredState has the record and the routers written again, because the repository may have lost them.
+// forgetStoredState has everything written again, because the repository may have lost them.
 func (c *committer) forgetStoredState() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -141,14 +142,38 @@ func (c *committer) commitDecisions(ctx context.Context, objects []publication.C
 			return decisions{}
 		}
 		c.dueAt = time.Time{}
-		return *c.latest
+		taken := *c.latest
+		c.stored.entries, taken.entries = splitEntries(taken.entries, c.stored.entries)
+		return taken
 	}, objects, uploadID)
+	if err == nil {
+		c.mutex.Lock()
+		c.stored.entries = append(c.stored.entries, admitted.entries...)
+		c.mutex.Unlock()
+	}
 	if err != nil || admitted.omittedCount > 0 {
 		c.scheduleCommit(0)
 	} else if isTaken {
 		ca.SetErrorAlarm(c.node.Daemon.Alarms, ca.AlarmLedgerNotWritten, daemon.SeverityWarning, admitted.failure)
 	}
 	return position, err
+}
+
+// splitEntries returns the entries that known has, and the others.
+func splitEntries(entries, known []ledger.Entry) (common, others []ledger.Entry) {
+	formatEntry := func(entry ledger.Entry) string { return fmt.Sprint(entry) }
+	isKnown := map[string]bool{}
+	for _, entry := range known {
+		isKnown[formatEntry(entry)] = true
+	}
+	for _, entry := range entries {
+		if isKnown[formatEntry(entry)] {
+			common = append(common, entry)
+		} else {
+			others = append(others, entry)
+		}
+	}
+	return common, others
 }
 
 // commitSeparately keeps a part that the repository refuses from blocking the others. It returns the first error.
