@@ -10,3 +10,5 @@ takeover stopped the schedule. A restored `external = true` takes effect too, wh
 **Test.** `TestSuccessorKeepsAFreezeThatFollowsItsUnloadedEdit` covers the same cause with the opposite values.
 
 **Cost.** [Bug 336](bug-rolling-restart-ignores-configured-freeze.md) is open again.
+
+**Later.** The [member's log](member-log.md) has fixed what this entry leaves open.

@@ -20,3 +20,5 @@ the returning CA to publish that again. Its reload now changes nothing.
 **Failed attempt.** The CA saved a hash of its ROAs, and counted a difference at its start as a change. A start cannot tell when the file was
 edited, so [bug 413](bug-late-standby-start-loses-recovered-roa.md) followed. Both leave a route origin-invalid, but 413 needs no edit after
 the outage, so the attempt was undone.
+
+**Later.** The [member's log](member-log.md) has fixed what this entry leaves open.

@@ -11,3 +11,5 @@ later freeze. That raises no alarm and ends a freeze that was in effect, so the 
 modification time would not date one setting either: a copy or any other edit changes it.
 
 The expected-failure test is [its script](../knownissues/scripts/rolling-restart-ignores-configured-freeze).
+
+**Later.** The [member's log](member-log.md) has fixed what this entry leaves open.

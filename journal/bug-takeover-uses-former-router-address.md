@@ -20,3 +20,5 @@ an outdated `external = true` makes an emergency revoke the key and deliver no o
 restart. The script passed, but bugs [412](bug-router-kind-change-loses-recovered-roa.md), [415](bug-upgrade-ignores-router-kind-change.md)
 and [417](bug-recovery-makes-router-external-again.md) followed. They occur with correct files on both hosts, whereas this bug needs an
 outdated one, so the attempt was undone.
+
+**Later.** The [member's log](member-log.md) has fixed what this entry leaves open.

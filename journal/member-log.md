@@ -21,6 +21,18 @@ a host submits the difference from the version that it last applied. The state i
 Now a publication carries the pending events and the record, progress waits up to a second for the revocation's commit, and an emergency saves in the
 background: a lost save is a restored disk, which the CA already handles.
 
+Measured in a lab with five replicas and two routers, on a busy host, from the request until the other router has dropped the key. Three runs each:
+
+| | v0.3.0 | Now |
+|---|---|---|
+| Raft entries | 12, 13, 14 | 3, 3, 2 |
+| Time | 0.22, 0.19, 0.23 s | 0.14, 0.12, 0.14 s |
+| Time with every fsync of every node delayed by 0.2 s (`strace`) | 9.15, 8.36, 6.33 s | 0.97, 0.95, 0.96 s |
+| So, serial fsyncs | 31 to 45 | 4, all at the router: its list of suspected keys, and the new key. A majority's fsync of the revocation record is the fifth. |
+
+The commits alone, without revocation records, took 2 entries and 9 serial fsyncs. A first version took 13: a commit of progress that had waited for the
+first publication ran ahead of the revocation. The committer now checks again whether it is still due.
+
 **Keys.** `Key.State` is typed, with one table of transitions. Its `Retirement` has a cause and a deadline that only tighten, and survive the adoption of a record.
 Rollovers still list the keys that they drain, because their results and statuses are per rollover.
 
