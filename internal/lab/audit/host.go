@@ -111,9 +111,6 @@ func (h *localHost) collectEvidence(ctx context.Context) (*checker.Evidence, err
 	evidence := &checker.Evidence{Time: time.Now(), ManifestLifetimes: map[uint32]time.Duration{}}
 	time.Sleep(flushDelay)
 	for _, node := range h.nodes {
-		if node.Role == identity.RoleRepo {
-			evidence.KeyEvents = append(evidence.KeyEvents, readRevocationRequests(h.inventory.ResolvePath(node.DataDirectory))...)
-		}
 		if node.EventLog == "" {
 			continue
 		}
