@@ -106,7 +106,31 @@ var mutants = []mutant{
 
 const tlsSimulation = "TestNoTakeoverOrRestoreBringsBackACredentialOrARoot"
 
+const federationProperty = "TestNoOutboxTakeoverOrRestoreUndoesADecision"
+
 var testMutants = []testMutant{
+	{
+		name:      "a queued enrolment undoes a later revocation",
+		edits:     []edit{{"authority/federation/request.go", " && d.decidedAt.After(d.member.RevokedAt)", ""}},
+		directory: "authority/federation", test: federationProperty,
+	},
+	{
+		name: "a queued revocation ends a later enrolment",
+		edits: []edit{{
+			"authority/federation/request.go", "!= d.EnrolmentSKI && d.decidedAt.After(d.member.AdmittedAt)", "!= d.EnrolmentSKI",
+		}},
+		directory: "authority/federation", test: federationProperty,
+	},
+	{
+		name:      "a queued request is ordered by its host's clock",
+		edits:     []edit{{"authority/federation/request.go", "request.RequestedAt.Add(now.Offset)", "request.RequestedAt"}},
+		directory: "authority/federation", test: federationProperty,
+	},
+	{
+		name:      "the TLS root is retired although a stopped node of another host needs it",
+		edits:     []edit{{"operator/enrolment/federation.go", "slices.Concat(clients, projection.Nodes)", "clients"}},
+		directory: "ca", test: "TestTLSRootIsNotRetiredWhileStoppedNodeOfAnotherHostDependsOnIt",
+	},
 	{
 		name:      "a TLS revocation covers only the certificates that its host has issued",
 		edits:     []edit{{"node/identity/revocation_list.go", "return !r.getSubjectTime(holder).Before(getIssueTime(certificate))", "return false"}},

@@ -8,18 +8,6 @@ import (
 	"pathseal.example/pathseal/internal/model"
 )
 
-// PrecedesMemberRevocation reports whether entry, a KindMemberRevoked, starts before the recorded revocation of its enrolment.
-func (s *State) PrecedesMemberRevocation(entry *Entry) bool {
-	_, isLater := s.findLaterMemberRevocation(entry)
-	return isLater
-}
-
-// IsEarlierRevocationRequest reports whether entry only moves the start of a member's recorded revocation to an earlier time.
-func (s *State) IsEarlierRevocationRequest(entry *Entry) bool {
-	return entry.Kind == KindMemberRevoked && entry.SuspectedAt.IsZero() &&
-		slices.Contains(s.GetMember(entry.Member).RevokedEnrolments, entry.EnrolmentSKI) && s.PrecedesMemberRevocation(entry)
-}
-
 // findLaterMemberRevocation returns the index in Member.Revocations of the first revocation of entry's enrolment, and whether that
 // starts more than a second after entry. A smaller difference can come from two conversions of one request to the repository's clock.
 func (s *State) findLaterMemberRevocation(entry *Entry) (index int, isLater bool) {

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -72,16 +71,6 @@ func (s *writeServer) appendEntries(request *http.Request, input api.LedgerAppen
 		committed, err = s.replica.commitLeased(request, buildCommand)
 	} else {
 		committed, err = s.replica.commitCommand(request.Context(), buildCommand)
-	}
-	if leaseErr := err; httpapi.GetStatus(leaseErr) == http.StatusConflict && writer.Member == 0 && len(input.Entries) > 0 {
-		// Only a standby trust anchor may know of the first request for a revocation. Such an entry decides nothing.
-		committed, err = s.replica.commitCommand(request.Context(), func(current *state) (*command, error) {
-			needsLease := func(entry ledger.Entry) bool { return !current.Ledger.IsEarlierRevocationRequest(&entry) }
-			if !current.hasLedger() || slices.ContainsFunc(input.Entries, needsLease) {
-				return nil, leaseErr
-			}
-			return buildCommand(current)
-		})
 	}
 	if err == nil {
 		result.Position = committed.Ledger.GetPosition()

@@ -121,12 +121,15 @@ func (k *originKeeper) refreshMirror(ctx context.Context) error {
 // SelectROAs implements publisher.RetentionSource. The log has the copies before they are published, so no recovery loses them alone.
 func (k *originKeeper) SelectROAs(ctx context.Context, input publisher.RetentionInput) (publisher.RetainedROAs, error) {
 	state := k.anchor.getState()
-	in := originInputs{certificates: groupByMember(input.Next), issuer: k.anchor.GetIssuer()}
+	in := originInputs{
+		certificates: groupByMember(input.Next), withdrawn: groupByMember(input.ListWithdrawn()), issuer: k.anchor.GetIssuer(),
+	}
 	if !state.AreOriginsImported {
 		in.released = k.listReleasedROAs(state, input)
 	}
 	departedASNs := listDepartedASNs(state)
-	changes, err := k.readDepartedMembers(ctx, slices.AppendSeq(slices.Clone(departedASNs), maps.Keys(in.released)))
+	asns := slices.Concat(departedASNs, slices.Collect(maps.Keys(in.released)), slices.Collect(maps.Keys(in.withdrawn)))
+	changes, err := k.readDepartedMembers(ctx, slices.Compact(slices.Sorted(slices.Values(asns))))
 	if err != nil {
 		return nil, err
 	}

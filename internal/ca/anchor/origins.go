@@ -121,7 +121,9 @@ func isBelow(number *big.Int, decimal string) bool {
 type originInputs struct {
 	// certificates holds, by ASN, those of the trust anchor's next publication.
 	certificates map[uint32][]*rpki.Certificate
-	issuer       *rpki.Issuer
+	// withdrawn holds, by ASN, the published certificates whose keys that publication lacks.
+	withdrawn map[uint32][]*rpki.Certificate
+	issuer    *rpki.Issuer
 	// released holds the copies that an earlier release has published or saved.
 	released publisher.RetainedROAs
 	now      time.Time
@@ -181,6 +183,11 @@ func (s *originSelector) reviewCertifiedMember(
 ) ([]publisher.Payload, federation.Origins) {
 	certificates := in.certificates[asn]
 	isExpiring := s.isExpiring(asn, certificates, in.now)
+	// A recovery can bring back objects that only a replaced key has signed.
+	if withdrawn := in.withdrawn[asn]; len(withdrawn) > 0 && len(payloads) == 0 && len(s.listPoints(asn, certificates, in.now)) == 0 &&
+		member.IsEnrolledAs(withdrawn[0].GetEnrolmentSKI()) && !s.isPublicationEnded(asn, member) {
+		payloads = s.listPayloads(asn, withdrawn, in.now)
+	}
 	if !isExpiring && len(payloads) == 0 {
 		return nil, origins
 	}

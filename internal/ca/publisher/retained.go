@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
@@ -17,10 +18,13 @@ import (
 
 const (
 	alarmOriginsNotPublished = "origins_not_published"
-	// retentionTimeout limits the preparation of retained ROAs. A new Desired ends it sooner.
-	retentionTimeout = 10 * time.Second
-	// removalTimeout replaces it for the delta that removes a member's certificate.
-	removalTimeout = 2 * time.Second
+	// The preparation of retained ROAs gets half a cycle, up to maxRetentionTimeout, and at least retentionTimeout.
+	// A new Desired ends it sooner.
+	maxRetentionTimeout = time.Minute
+	retentionTimeout    = 10 * time.Second
+	// minRemovalTimeout replaces retentionTimeout for the delta that removes a member's certificate. Pathseal's caches do not wait
+	// for that delta to drop the member's keys.
+	minRemovalTimeout = 2 * time.Second
 	// desiredPollInterval is how often a preparation checks for a new Desired.
 	desiredPollInterval = 20 * time.Millisecond
 )
@@ -90,11 +94,16 @@ func (p *Publisher) cancelWhenReplaced(ctx context.Context, desired *Desired, ca
 	}
 }
 
-func (i RetentionInput) removesKey() bool {
-	return slices.ContainsFunc(i.Current, func(current *rpki.Certificate) bool {
-		return !slices.ContainsFunc(i.Next, func(next *rpki.Certificate) bool { return next.SKI == current.SKI })
-	})
+// ListWithdrawn returns those of Current whose keys Next lacks.
+func (i RetentionInput) ListWithdrawn() []*rpki.Certificate {
+	isKept := map[model.SKI]bool{}
+	for _, next := range i.Next {
+		isKept[next.SKI] = true
+	}
+	return slices.DeleteFunc(slices.Clone(i.Current), func(current *rpki.Certificate) bool { return isKept[current.SKI] })
 }
+
+func (i RetentionInput) removesKey() bool { return len(i.ListWithdrawn()) > 0 }
 
 func (p *Publisher) describePublication(desired *Desired) (RetentionInput, error) {
 	point := p.point.Load()
@@ -117,9 +126,9 @@ func (p *Publisher) describePublication(desired *Desired) (RetentionInput, error
 func (p *Publisher) publishSelectedROAs(ctx context.Context, desired *Desired, input RetentionInput) error {
 	timeout := retentionTimeout
 	if input.removesKey() {
-		timeout = removalTimeout
+		timeout = minRemovalTimeout
 	}
-	preparation, cancel := context.WithTimeout(ctx, timeout)
+	preparation, cancel := context.WithTimeout(ctx, max(timeout, min(p.options.Cycle/2, maxRetentionTimeout)))
 	defer cancel()
 	if !input.removesKey() {
 		go p.cancelWhenReplaced(preparation, desired, cancel)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -22,6 +23,8 @@ type faultySource struct {
 	fault atomic.Pointer[func(context.Context) error]
 	// removalCount counts the attempts that precede the removal of a certificate.
 	faultCount, removalCount atomic.Int32
+	// delay is the time.Duration that a selection takes.
+	delay atomic.Int64
 }
 
 func (s *faultySource) SelectROAs(ctx context.Context, input RetentionInput) (RetainedROAs, error) {
@@ -32,6 +35,9 @@ func (s *faultySource) SelectROAs(ctx context.Context, input RetentionInput) (Re
 		s.faultCount.Add(1)
 		return nil, (*fault)(ctx)
 	}
+	if !clock.Sleep(ctx, time.Duration(s.delay.Load())) {
+		return nil, ctx.Err()
+	}
 	if len(input.Next) > 0 {
 		return nil, nil
 	}
@@ -40,6 +46,38 @@ func (s *faultySource) SelectROAs(ctx context.Context, input RetentionInput) (Re
 
 func (s *faultySource) ConfirmROAs(RetainedROAs) {}
 
+// startWithMember runs p until it has published one member certificate. The result of publish receives each acknowledgement.
+func startWithMember(t *testing.T, p *Publisher) (source *faultySource, publish func(map[string][]byte) <-chan struct{}) {
+	source = &faultySource{}
+	p.SetRetentionSource(source)
+	publish = func(certificates map[string][]byte) <-chan struct{} {
+		acknowledged := make(chan struct{}, 100)
+		p.SetDesired(&Desired{Certificates: certificates, Acknowledge: func(context.Context, model.Position) {
+			acknowledged <- struct{}{}
+		}})
+		return acknowledged
+	}
+	member := testutil.Must(p.GetIssuer().IssueCACertificate(createIssuer().Certificate.GetCAKey(), rpki.CATemplate{
+		Validity: ComputeValidity(time.Now(), day), Resources: rpki.NewAllResources(),
+		RepositoryURI: publication.FormatPointURI("localhost", testASN), NotificationURI: p.GetIssuer().Certificate.NotificationURI,
+	}))
+	certified := publish(map[string][]byte{"member.cer": member.Raw})
+	startTask(t, func() error {
+		return p.Run(t.Context(), func(context.Context) bool { return false }, func(context.Context, ReadBack) error { return nil })
+	})
+	testutil.ReceiveValue(t, time.Minute, certified)
+	return source, publish
+}
+
+func TestMemberRevocationWaitsForSlowROACopies(t *testing.T) {
+	p := createConnected(t)
+	p.options.Cycle = 10 * time.Minute
+	source, publish := startWithMember(t, p)
+	source.delay.Store(int64(minRemovalTimeout + time.Second))
+	testutil.ReceiveValue(t, time.Minute, publish(nil))
+	require.Len(t, p.validatePoint(t).ROAs, 1)
+}
+
 func TestMemberRevocationDoesNotWaitForFailedROACopies(t *testing.T) {
 	for name, fault := range map[string]func(context.Context) error{
 		"error": func(context.Context) error { return assert.AnError },
@@ -47,24 +85,7 @@ func TestMemberRevocationDoesNotWaitForFailedROACopies(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := createConnected(t)
-			source := &faultySource{}
-			p.SetRetentionSource(source)
-			publish := func(certificates map[string][]byte) <-chan struct{} {
-				acknowledged := make(chan struct{}, 100)
-				p.SetDesired(&Desired{Certificates: certificates, Acknowledge: func(context.Context, model.Position) {
-					acknowledged <- struct{}{}
-				}})
-				return acknowledged
-			}
-			member := testutil.Must(p.GetIssuer().IssueCACertificate(createIssuer().Certificate.GetCAKey(), rpki.CATemplate{
-				Validity: ComputeValidity(time.Now(), day), Resources: rpki.NewAllResources(),
-				RepositoryURI: publication.FormatPointURI("localhost", testASN), NotificationURI: p.GetIssuer().Certificate.NotificationURI,
-			}))
-			certified := publish(map[string][]byte{"member.cer": member.Raw})
-			startTask(t, func() error {
-				return p.Run(t.Context(), func(context.Context) bool { return false }, func(context.Context, ReadBack) error { return nil })
-			})
-			testutil.ReceiveValue(t, time.Minute, certified)
+			source, publish := startWithMember(t, p)
 			source.fault.Store(&fault)
 			p.ReviewRetention()
 			testutil.WaitUntil(t, time.Minute, "an attempt has started", func() bool { return source.faultCount.Load() > 0 })
