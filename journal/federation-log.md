@@ -41,3 +41,14 @@ and appends those that the ledger knows. Requests stay in the outbox, and their 
 `tls revoke` with a clock five hours ahead dated the CRL's subject entry in the future, and `tls issue` then postdated the next certificate to
 follow it. Refusing such a CRL would leave leaked credentials valid because of a clock. Instead the certificate is valid at once, and its subject states an
 issue time that only orders it after the entry. A v0.3.0 node ignores that and refuses the certificate, as it did before.
+
+## Retained origins
+
+The copies of a member's ROAs are an event, committed before they are published. That replaced `retained-origins.json`, the names of decisions that
+it was compared with, and the manifest numbers of returns in the trust anchor's record.
+
+The withdrawal of a revoked member's certificate waited only 2 s for the copies, because it was what revoked the keys. With copies that take 3 s,
+a view had neither the ROAs nor their copies. Revocation records now drop the keys at the commit, so the withdrawal waits up to half a cycle.
+
+A recovery from before a member's CA key rollover brings back objects under a key that the log has replaced. Certifying that key again would undo the
+rollover, whose reason may be a leak. With the member's CA down and no federation cache, a new cache served 1 of 2 ROAs. The trust anchor now copies them as it withdraws the key.
