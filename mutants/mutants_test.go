@@ -133,7 +133,7 @@ var testMutants = []testMutant{
 	},
 	{
 		name:      "a TLS revocation covers only the certificates that its host has issued",
-		edits:     []edit{{"node/identity/revocation_list.go", "return !r.getSubjectTime(holder).Before(getIssueTime(certificate))", "return false"}},
+		edits:     []edit{{"node/identity/revocation_list.go", "!r.getSubjectTime(holder).Before(getIssueTime(certificate))", "false"}},
 		directory: "node/identity", test: tlsSimulation,
 	},
 	{

@@ -20,12 +20,7 @@ func (c anchorCommands) CertifyMember(request []byte, asn uint32, prefixes []net
 // ReplaceMember keeps each list that is nil.
 func (c anchorCommands) ReplaceMember(request []byte, asn uint32, prefixes *[]netip.Prefix, additionalASNs *[]uint32) ([]byte, error) {
 	key := testutil.Must(anchor.ParseMemberRequest(request, asn))
-	next, err := c.QueueCertification(c.projectState(),
-		anchor.Admission{ASN: asn, Key: key, Prefixes: prefixes, AdditionalASNs: additionalASNs})
-	if err != nil {
-		return nil, err
-	}
-	return c.IssueCertificate(next, asn, key.SKI)
+	return c.QueueCertification(c.projectState(), anchor.Admission{ASN: asn, Key: key, Prefixes: prefixes, AdditionalASNs: additionalASNs})
 }
 
 func (c anchorCommands) RenewMember(request []byte, asn uint32) ([]byte, error) {

@@ -70,19 +70,28 @@ func (s State) ApplyEvents(events ...authority.Event) State {
 	if len(events) == 0 {
 		return s
 	}
+	s.cloneMembers()
+	s.applyEvents(events)
+	return s
+}
+
+func (s *State) cloneMembers() {
 	members := make(map[uint32]Member, len(s.Members)+1)
 	maps.Copy(members, s.Members)
 	s.Members = members
+}
+
+// applyEvents modifies s.Members, so it must follow cloneMembers.
+func (s *State) applyEvents(events []authority.Event) {
 	for index := range events {
 		if event := &events[index]; event.Member == 0 {
 			s.applyFederationEvent(event)
 		} else {
-			member := members[event.Member]
+			member := s.Members[event.Member]
 			member.applyEvent(event)
-			members[event.Member] = member
+			s.Members[event.Member] = member
 		}
 	}
-	return s
 }
 
 func (s State) findNode(node identity.FederationClient) int {

@@ -88,10 +88,11 @@ type decision struct {
 
 // DecideRequests returns the events of requests, in order, and the state after them.
 func (s State) DecideRequests(requests []Request, now Clock) (events []authority.Event, next State) {
+	s.cloneMembers()
 	for _, request := range requests {
 		decided := s.decideRequest(request, now)
 		events = append(events, decided...)
-		s = s.ApplyEvents(decided...)
+		s.applyEvents(decided)
 	}
 	return events, s
 }

@@ -174,12 +174,12 @@ func (p Projection) newRequest(asn uint32) federation.Request {
 	return federation.NewRequest(rand.Text(), asn, time.Now().UTC(), p.committed, p.State)
 }
 
-// QueueCertification checks admission against known, and stores its request. It returns the state that would follow.
-// Calls for different members may run concurrently.
-func (t *TrustAnchor) QueueCertification(known Projection, admission Admission) (federation.State, error) {
+// QueueCertification checks admission against known, and stores its request. It returns the result of IssueCertificate
+// for the state that would follow. Calls for different members may run concurrently.
+func (t *TrustAnchor) QueueCertification(known Projection, admission Admission) ([]byte, error) {
 	asn, key := admission.ASN, admission.Key
 	if member := known.Members[asn]; member.IsKeyEnded(key.SKI, key.EnrolmentSKI) {
-		return known.State, config.InputErrorf("key %s has been revoked; AS%d must create a new one", key.SKI, asn)
+		return nil, config.InputErrorf("key %s has been revoked; AS%d must create a new one", key.SKI, asn)
 	}
 	request := known.newRequest(asn)
 	validity := publisher.ComputeValidity(request.RequestedAt.Add(t.getClock().Offset).Truncate(time.Second), memberLifetime)
@@ -191,17 +191,17 @@ func (t *TrustAnchor) QueueCertification(known Projection, admission Admission) 
 	if admission.AdditionalASNs != nil {
 		asns := slices.Compact(slices.Sorted(slices.Values(append([]uint32{asn}, *admission.AdditionalASNs...))))
 		if len(asns) > MaxMemberASNCount {
-			return known.State, config.InputErrorf("%d ASNs exceed the limit of %d per member", len(asns), MaxMemberASNCount)
+			return nil, config.InputErrorf("%d ASNs exceed the limit of %d per member", len(asns), MaxMemberASNCount)
 		}
 		certified.ASNs = &asns
 	}
 	request.EnrolmentSKI, request.Certification, request.FormerTLSKeys = key.EnrolmentSKI, &certified, admission.FormerTLSKeys
 	_, next := known.DecideRequests([]federation.Request{request}, t.getClock())
-	// The log must not get a request for which no certificate can be issued.
-	if _, err := t.IssueCertificate(next, asn, key.SKI); err != nil {
-		return known.State, err
+	certificatePEM, err := t.IssueCertificate(next, asn, key.SKI)
+	if err != nil { // The log must not get a request for which no certificate can be issued.
+		return nil, err
 	}
-	return next, writeVersionedJSON(t.directory.formatRequestPath(request), request)
+	return certificatePEM, writeVersionedJSON(t.directory.formatRequestPath(request), request)
 }
 
 // IssueCertificate returns, for ca.InstallCertificate, the PEM of the certificate that state has for the CA key ski of member asn.
@@ -230,7 +230,7 @@ func (t *TrustAnchor) QueueRevocation(known Projection, asn uint32, tlsKeys ...f
 	return writeVersionedJSON(t.directory.formatRequestPath(request), request)
 }
 
-// CertifyMember is QueueCertification and IssueCertificate for a member whose TLS authority is certified elsewhere, as in a lab.
+// CertifyMember is QueueCertification for a member whose TLS authority is certified elsewhere, as in a lab.
 func (t *TrustAnchor) CertifyMember(
 	known Projection, requestPEM []byte, asn uint32, prefixes []netip.Prefix, additionalASNs ...uint32,
 ) ([]byte, error) {
@@ -238,9 +238,5 @@ func (t *TrustAnchor) CertifyMember(
 	if err != nil {
 		return nil, config.InputErrorf("certificate request: %w", err)
 	}
-	next, err := t.QueueCertification(known, Admission{ASN: asn, Key: key, Prefixes: &prefixes, AdditionalASNs: &additionalASNs})
-	if err != nil {
-		return nil, err
-	}
-	return t.IssueCertificate(next, asn, key.SKI)
+	return t.QueueCertification(known, Admission{ASN: asn, Key: key, Prefixes: &prefixes, AdditionalASNs: &additionalASNs})
 }
