@@ -76,3 +76,29 @@ func TestRestoreFromAnOutdatedBackup(t *testing.T) {
 	f.runRollover(api.RolloverRequest{}, api.PhaseDone)
 	f.waitForMemberCertificate(renewed)
 }
+
+func TestBackupAloneRestoresTheMembersIntoAnEmptyRepository(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	for _, asn := range []uint32{64501, 64502} {
+		request := testutil.Must(ca.CreateMemberRequest(filepath.Join(t.TempDir(), ca.KeyFileName), asn))
+		f.waitForMemberCertificate(testutil.Must(f.anchor.CertifyMember(request, asn, nil)))
+	}
+	f.member.stopDaemon()
+	f.anchorProcess.stopDaemon()
+	require.NoError(t, f.anchor.RevokeMember(64502)) // It is still queued.
+	expected := f.anchor.projectState().DescribeMembers()
+	backup := testutil.Must(ca.EncodeBackup(&f.anchorSettings))
+	f.anchorProcess.replaceDisk("")
+	require.NoError(t, os.RemoveAll(f.getAnchorDirectory()))
+	f.startEpoch(2)
+
+	require.NoError(t, ca.RestoreBackup(&f.anchorSettings, "backup", backup))
+	f.anchorProcess.startDaemon()
+	client := f.newClient(0, identity.RoleOperator)
+	var members []api.Member
+	f.waitUntil("the trust anchor has published", func() bool {
+		return client.Get(t.Context(), f.anchorProcess.formatURL(api.PathMembers), &members) == nil && len(members) > 0
+	})
+	require.Equal(t, expected, members)
+	require.True(t, members[2].Revoked)
+}
