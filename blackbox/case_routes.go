@@ -139,11 +139,12 @@ func (l *caseLab) rollAfterDryRun(routerName, flags string) {
 	time.Sleep(2 * deliveryAllowance)
 }
 
-// expectWaitCause checks that within four cycles a rollover of the router waits for cause.
-func (l *caseLab) expectWaitCause(routerName, cause string) {
+// expectHeldStage checks that within four cycles a silent router holds the stage gate of a rollover of the router.
+func (l *caseLab) expectHeldStage(routerName string) {
 	var output json.RawMessage
 	holds := waitUntil(4*l.Cycle, func() bool {
-		return l.runCommand(&output, "rollover status %s", routerName) == nil && strings.Contains(string(output), `"`+cause+`"`)
+		return l.runCommand(&output, "rollover status %s", routerName) == nil && strings.Contains(string(output), `"stage"`) &&
+			strings.Contains(string(output), `"silent"`)
 	})
-	l.recordOutcome("a gate waits where the fallback cannot help", holds, "got %s, expected %s", output, cause)
+	l.recordOutcome("the stage gate waits for a cut-off router", holds, "got %s, expected a silent holdout", output)
 }

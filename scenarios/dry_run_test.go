@@ -37,12 +37,10 @@ func TestDryRunCountsRoutesAndNamesRisksWithoutChangingAnything(t *testing.T) {
 	assert.Regexp(t, `dependent routes +200 at 2 routers`, star.runCommand("rollover", "start", "a", "--dry-run").Stdout)
 	_, risks := star.runDryRun("a", "--emergency", "--quarantine")
 	assert.Contains(t, risks, api.RiskNoDrain)
-	assert.Equal(t, map[string]string{"c": api.CauseRejectsUnsigned}, mapCauses(risks[api.RiskNoFallback].Routers))
 
 	heal := star.cutOffRouters("router:b")
 	result, risks := star.runDryRun("a")
 	assert.Equal(t, map[string]string{"b": api.CauseSilent}, mapCauses(risks[api.RiskCutOffRouters].Routers))
-	assert.Contains(t, risks, api.RiskNoFallback)
 	assert.Equal(t, starPrefixCount, result.DependentRouteCount)
 	assert.Equal(t, 1, result.UncountedRouterCount)
 	assert.Greater(t, result.EstimatedSeconds, (2 * starCycle).Seconds())

@@ -67,24 +67,13 @@ func TestSwitchWithoutReadvertisementIsNotReportedAsComplete(t *testing.T) {
 	assert.Equal(t, api.CauseStalledPeer, mapCauses(result.Skipped)["r5"])
 }
 
-// r1 is behind r3, which would otherwise ask r4 for unsigned routes.
-func TestStalledDrainWaitsWhileARouterRejectsUnsignedRoutes(t *testing.T) {
-	r := startExternalRouter(t)
-	r.editConfig("router:r1", "[[peer]]", "[[peer]]\nrequire_bgpsec = true")
-	r.runJSON(nil, "config", "reload", "router", "r1")
-	checkStalledDrainIsHeld(t, r, "--allow-fallback")
-}
-
 func TestStalledDrainWaitsWithoutAllowFallback(t *testing.T) {
-	checkStalledDrainIsHeld(t, startExternalRouter(t))
-}
-
-func checkStalledDrainIsHeld(t *testing.T, r *externalRouter, flags ...string) {
+	r := startExternalRouter(t)
 	expected := getRouteSummary(t, r.Inventory, "r1").Best.Valid
 	r.settings.SwitchCommand = r.writeScript("confirm-only", "true")
 	r.reloadCA(r.settings)
 	var started api.Rollover
-	r.runJSON(&started, append([]string{"rollover", "start", "r4"}, flags...)...)
+	r.runJSON(&started, "rollover", "start", "r4")
 	stallTimeout := r.HoldTime.Duration() + r.RestartTime.Duration()
 	held := r.waitForStatus("the drain has outlasted the routers' stall timeout", func(status api.RolloverStatus) bool {
 		require.Equal(t, expected, getRouteSummary(t, r.Inventory, "r1").Best.Valid)

@@ -69,11 +69,11 @@ func TestRolloverWaitsForCutOffRouterWhileAnotherRejectsUnsignedRoutes(t *testin
 			held := star.waitForRollover(id, "it has left the stage or been in it for three cycles", func(rollover api.Rollover) bool {
 				return !rollover.SigningSwitchedAt.IsZero() || time.Since(rollover.StartedAt) > 3*starCycle
 			})
-			require.Equal(t, api.WaitNoFallback, held.WaitCause, "phase %s", held.Phase)
-			assert.Equal(t, map[string]string{"c": api.CauseRejectsUnsigned}, mapCauses(held.Unprotected))
-			assert.Contains(t, mapCauses(held.Skipped), name)
+			require.Equal(t, api.WaitHoldouts, held.WaitCause, "phase %s", held.Phase)
+			require.Equal(t, api.PhaseStage, held.Phase)
+			assert.Equal(t, map[string]string{name: api.CauseSilent}, mapCauses(held.Holdouts))
 			assert.Greater(t, time.Until(held.Deadline), 100*starCycle)
-			assert.Contains(t, star.runCommand("rollover", "status", "a").Stdout, "rejects unsigned routes on the session with b")
+			assert.Contains(t, star.runCommand("rollover", "status", "a").Stdout, "--allow-fallback")
 			heal()
 			assert.Equal(t, api.DrainComplete, star.waitForResult(id).DrainResult)
 			star.checkRecovery()

@@ -63,7 +63,9 @@ func TestStalledPeerHoldsNoGateOfAKeyThatItWasNeverSent(t *testing.T) {
 	}, stalledPeer{})
 	require.NoError(t, err)
 	labtest.UpLab(t, star.Inventory)
-	assert.Equal(t, api.DrainComplete, star.rollKey("a").DrainResult)
+	result := star.rollKey("a")
+	assert.Equal(t, api.DrainUnconfirmed, result.DrainResult, "the peer is foreign")
+	assert.Zero(t, result.SkippedCount)
 }
 
 // c's only cache forwards its reports but validates nothing, because it has the TAL of another lab.
@@ -83,9 +85,9 @@ func TestRouterWithoutViewDoesNotHoldTheStageGate(t *testing.T) {
 	}
 }
 
-func TestDeadRouterIsSkippedInSpiteOfRepeatedElections(t *testing.T) {
+func TestSilentRouterIsSkippedInSpiteOfRepeatedElections(t *testing.T) {
 	star := startStar(t, false)
-	star.crashNode("router:c")
+	star.cutOffRouters("router:c")
 	finished := make(chan struct{})
 	stopped := make(chan struct{})
 	defer func() {

@@ -42,7 +42,8 @@ func TestRouterOfAnotherMemberDoesNotDelayAnEmergency(t *testing.T) {
 	t.Parallel()
 	const cycle = 20 * time.Second
 	for name, prepareLab := range map[string]func(*memberLab){
-		"stopped": func(lab *memberLab) { lab.killNode(lab.FindNode("router:r8")) },
+		"stopped in another island": func(lab *memberLab) { lab.killNode(lab.FindNode("router:r8")) },
+		"cut off":                   func(lab *memberLab) { (&starLab{lab.testLab}).cutOffRouters("router:r5") },
 		"standard_rtr": func(lab *memberLab) {
 			other := lab.FindNode("ca:64506")
 			editSettings(lab.testLab, other, func(settings *ca.Config) { settings.Routers[0].StandardRTR = true })
@@ -55,15 +56,15 @@ func TestRouterOfAnotherMemberDoesNotDelayAnEmergency(t *testing.T) {
 			for _, flags := range [][]string{{"--all-keys"}, nil} {
 				progress, rollover := lab.runEmergencyUntilPurge(flags...)
 				limit := cycle * 3 / 10
-				if name == "stopped" {
+				if name == "cut off" {
 					limit += lab.HoldTime.Duration() - cycle/10 // The stall lasts the hold time, which exceeds 0.1 cycle.
 					require.Equal(t, api.DrainStalled, rollover.DrainResult)
 					require.GreaterOrEqual(t, rollover.RevocationAcknowledgedAt.Sub(rollover.StartedAt), lab.HoldTime.Duration())
 				}
 				require.WithinRange(t, rollover.RevocationAcknowledgedAt, rollover.StartedAt, rollover.StartedAt.Add(limit))
 				assert.Contains(t, progress, "revoked key "+rollover.OldSKI.String())
-				if rollover.AllKeys && name == "stopped" {
-					assert.Regexp(t, "stage: .*held by r8 .*deadline ", progress)
+				if rollover.AllKeys && name == "cut off" {
+					assert.Regexp(t, "stage: .*held by r5 .*deadline ", progress)
 				}
 			}
 		})
@@ -75,28 +76,28 @@ func TestScheduledDrainWaitsWhileAllRoutersAreSilent(t *testing.T) {
 	oldSKI := lab.waitUntilIdle().ActiveSKI
 	heal := lab.blockConnections(func(connection inventory.Connection) bool { return connection.Kind == inventory.KindRRDP })
 	lab.runJSON(nil, "rollover", "start", "r4")
-	lab.waitForStatus("all seven routers are skipped", func(status api.RolloverStatus) bool {
+	lab.waitForStatus("all five routers of the island are skipped", func(status api.RolloverStatus) bool {
 		require.NotNil(t, status.Current, "the rollover finished without evidence")
-		return status.Current.Phase == api.PhaseDrain && status.Current.SkippedCount == 7
+		return status.Current.Phase == api.PhaseDrain && status.Current.SkippedCount == 5
 	})
 	require.Equal(t, daemon.SeverityWarning, lab.waitForAlarm(lab.ca, "gate_held").Severity)
-	assert.Regexp(t, "(?s)drain: 7 of 7 routers are silent; check the caches.*skipped r8", lab.runCommand("rollover", "status", "r4").Stdout)
+	assert.Regexp(t, "(?s)drain: 5 of 5 routers are silent; check the caches.*skipped r5", lab.runCommand("rollover", "status", "r4").Stdout)
 	heal()
 	lab.waitForRevocation(oldSKI)
 }
 
 func TestStatusExplainsAGateThatACutOffRouterHolds(t *testing.T) {
 	lab := startMemberLab(t, 3*time.Second)
-	connections := scenario.ListCutConnections(lab.Inventory, scenario.ScopeView, lab.FindNode("router:r8"))
+	connections := scenario.ListCutConnections(lab.Inventory, scenario.ScopeView, lab.FindNode("router:r5"))
 	lab.blockConnections(func(connection inventory.Connection) bool { return slices.Contains(connections, connection) })
 	lab.runJSON(nil, "rollover", "start", "r4")
-	holdout := lab.waitForStatus("r8 is named as silent", func(status api.RolloverStatus) bool {
+	holdout := lab.waitForStatus("r5 is named as silent", func(status api.RolloverStatus) bool {
 		require.NotNil(t, status.Current, "no holdout had the cause %q", api.CauseSilent)
 		return len(status.Current.Holdouts) == 1 && status.Current.Holdouts[0].Cause == api.CauseSilent
 	}).Current.Holdouts[0]
 	assert.Contains(t, holdout.NextStep, "cache")
 	assert.NotZero(t, holdout.WaitEndsAt)
-	assert.Equal(t, "r8", lab.waitUntilIdle().Last.Skipped[0].Router)
+	assert.Equal(t, "r5", lab.waitUntilIdle().Last.Skipped[0].Router)
 }
 
 func TestEmergencyOnAStoppedRouterStaysInTheHistory(t *testing.T) {

@@ -33,11 +33,11 @@ func TestRoutesOfAPeerThatNeverResignsGoAfterTheirRetirement(t *testing.T) {
 }
 
 func TestRouterThatTheDrainSkippedKeepsItsRoutesWhenItHealsBeforeTheResignsArrive(t *testing.T) {
-	star := startStar(t, true, "--hold-time", "9s")
+	star := startStar(t, true, "--hold-time", "30s") // It outlasts the drain's fixed wait.
 	star.watchRoutes("c", "e")
 	heal := star.cutOffRouters("router:b", "router:c")
 	healCustomer := star.cutOffRouters("router:e")
-	time.Sleep(star.HoldTime.Duration() + star.RestartTime.Duration()) // A drain now skips all three at once.
+	time.Sleep(2 * starCycle) // A drain now skips all three.
 	// The blocked session stands for the re-sign time of a full table.
 	resume := star.blockConnections(func(connection inventory.Connection) bool {
 		return connection.Kind == inventory.KindBGP && connection.Source == "router:b" && connection.Destination == "router:c"

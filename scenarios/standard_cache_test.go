@@ -17,7 +17,7 @@ import (
 )
 
 // useStandardRTR restarts a router so that it reaches only its network's cache, over plain TCP.
-func (s *starLab) useStandardRTR(name string) {
+func (s *starLab) useStandardRTR(name string, expected api.BestCounts) {
 	routerNode := s.FindNode("router:" + name)
 	cacheNode := s.FindNode(routerNode.Caches[0])
 	listener := testutil.Must(net.Listen("tcp", net.JoinHostPort(cacheNode.Host, "0")))
@@ -31,7 +31,7 @@ func (s *starLab) useStandardRTR(name string) {
 	})
 	s.startNode(cacheNode)
 	s.startNode(routerNode)
-	s.waitForBest(api.BestCounts{Valid: starPrefixCount}, name)
+	s.waitForBest(expected, name)
 }
 
 // expectUnusedRoutes waits until the router has received every prefix, and requires that it then uses none for half a cycle.
@@ -56,7 +56,7 @@ func TestRevokedRoutesAreNotReadmittedBehindStandardCache(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			star := initStar(t, false)
 			labtest.UpLab(t, star.Inventory)
-			star.useStandardRTR("c")
+			star.useStandardRTR("c", starValid)
 			star.cutOffRouters("router:a", "router:b")
 			star.blockConnections(func(connection inventory.Connection) bool {
 				return connection.Kind == inventory.KindActivation && connection.Source == "ca:64500"

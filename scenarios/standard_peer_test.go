@@ -122,18 +122,19 @@ func TestFallbackKeepsTheRoutesOfAStandardPeerThatPreservesNoForwardingState(t *
 
 func TestRolloverWaitsForACutOffRouterWhosePeerCannotBeAsked(t *testing.T) {
 	l := startStandardPeerLab(t, nil)
+	l.addObserver("a", 65001, true) // It stands for the session on which transit receives the routes.
 	heal := l.cutOffRouters("router:b")
 	l.rollOriginKey()
 	id := l.startRollover()
 	held := l.waitForRollover(id, "it has left the stage or been in it for three cycles", func(rollover api.Rollover) bool {
 		return !rollover.SigningSwitchedAt.IsZero() || time.Since(rollover.StartedAt) > 3*starCycle
 	})
-	require.Equal(t, api.WaitNoFallback, held.WaitCause, "phase %s", held.Phase)
-	assert.Equal(t, map[string]string{"b": api.CausePeerWithoutFallback}, mapCauses(held.Unprotected))
+	require.Equal(t, api.PhaseStage, held.Phase)
+	assert.Equal(t, map[string]string{"b": api.CauseSilent}, mapCauses(held.Holdouts))
 	heal()
 	l.waitForRollover(id, "it has switched", func(rollover api.Rollover) bool { return !rollover.SigningSwitchedAt.IsZero() })
 	l.signRoutes()
-	assert.Equal(t, api.DrainComplete, l.waitForResult(id).DrainResult)
+	assert.Equal(t, api.DrainUnconfirmed, l.waitForResult(id).DrainResult)
 	l.waitForBest(starValid, "b")
 	assert.EqualValues(t, 1, l.transit.sessionCount.Load())
 	assert.Zero(t, l.observer.withdrawalCount.Load())

@@ -32,6 +32,8 @@ type standardSpeaker struct {
 	address         string
 	gracefulRestart []byte
 	receivesBGPsec  bool
+	// isLegacy means that it does not offer to send BGPsec.
+	isLegacy bool
 	// sessionCount counts established sessions, and withdrawalCount the withdrawn prefixes received.
 	sessionCount, withdrawalCount atomic.Int32
 
@@ -76,7 +78,10 @@ func (s *standardSpeaker) encodeOpen() []byte {
 	const version, holdSeconds, parameterCapabilities = 4, 90, 2
 	multiprotocol := []byte{1, 4, 0, 1, 0, 1}
 	fourByteASN := binary.BigEndian.AppendUint32([]byte{65, 4}, s.asn)
-	capabilities := slices.Concat(multiprotocol, fourByteASN, bgpsecSendCapability)
+	capabilities := slices.Concat(multiprotocol, fourByteASN)
+	if !s.isLegacy {
+		capabilities = append(capabilities, bgpsecSendCapability...)
+	}
 	if s.gracefulRestart != nil {
 		capabilities = slices.Concat(capabilities, []byte{64, byte(len(s.gracefulRestart))}, s.gracefulRestart)
 	}

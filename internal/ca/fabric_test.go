@@ -48,7 +48,14 @@ func startMockFabric(f *fixture) *mockFabric {
 	m.validator = testutil.Must(rpki.NewValidator(rpki.NewTAL(certificate), certificate.Raw))
 	m.forwarder = report.NewForwarder(report.ForwarderOptions{
 		Client: report.NewClient(f.newClient(0, identity.RoleCache).HTTP, replicas, testCycle), Cycle: testCycle, Push: true,
-		OnProbes: func(probes []api.Probe) { m.runLocked(func() { m.probes = probes }) },
+		OnProbes: func(lists []api.ProbeList, _ int) {
+			m.runLocked(func() {
+				m.probes = nil
+				for _, list := range lists {
+					m.probes = append(m.probes, list.Probes...)
+				}
+			})
+		},
 	})
 	mirror := rrdp.NewClient(f.federation.IssueCredentials(0, identity.RoleCache, "cache"), replicas, testCycle)
 	f.t.Cleanup(mirror.Close)

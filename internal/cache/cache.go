@@ -49,9 +49,9 @@ func Run(ctx context.Context, configPath string) error {
 	var reader *fetcher
 	forwarder := report.NewForwarder(report.ForwarderOptions{
 		Client: report.NewClient(reportTransport.HTTP, settings.Repository, cycle), Cycle: cycle, Push: settings.Push,
-		OnProbes: func(probes []api.Probe) {
-			server.SetProbes(probes)
-			reader.setProbeCount(len(probes))
+		OnProbes: func(lists []api.ProbeList, probeCount int) {
+			server.SetProbeLists(lists)
+			reader.setProbeCount(probeCount)
 		},
 		Logger:              node.Logger,
 		OnAwaitedPosition:   func(position model.Position) { reader.expediteRead(position) },

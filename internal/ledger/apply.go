@@ -70,6 +70,8 @@ func (e *editor) applyEntry(entry *Entry) {
 		e.applyEmergencyEntry(entry)
 	case KindQuarantined, KindQuarantineLifted, KindDecommissioned, KindRecommissioned:
 		e.applyRouterEntry(entry)
+	case KindGatesExempted:
+		e.applyExemption(entry)
 	case KindTLSRevoked:
 		e.tlsRevocations.setValue(e.token, entry.Subject, entry.IssuedUntil)
 	case KindRootRetired:

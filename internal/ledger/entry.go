@@ -46,7 +46,9 @@ const (
 	KindMemberRevoked Kind = "member_revoked"  // EnrolmentSKI or Basis, [SuspectedAt]
 	KindCAKeyReplaced Kind = "ca_key_replaced" // SKI of the old key; Member 0 is the trust anchor
 	KindOriginsEnded  Kind = "origins_ended"   // EnrolmentSKI or Basis, [ID and Subject: hash and number of the member's last manifest]
-	KindRootRetired   Kind = "root_retired"    // SKI, the subject key identifier of the TLS root
+	// KindGatesExempted releases a router from the rollover gates until ExpiresAt. It replaces an earlier exemption.
+	KindGatesExempted Kind = "gates_exempted" // Router, ExpiresAt
+	KindRootRetired   Kind = "root_retired"   // SKI, the subject key identifier of the TLS root
 )
 
 // Kinds that only the repository writes. From the publications that it accepts it also derives each

@@ -55,7 +55,7 @@ type Key struct {
 	ReplacedAt time.Time `json:"replaced_at,omitzero"`
 	// ReplacementEstimated means that ReplacedAt is only the earliest possible time.
 	ReplacementEstimated bool `json:"replacement_estimated,omitempty"`
-	// ResumedAt is when the CA found that the router had returned to the key.
+	// ResumedAt is when its CA or the repository found that the router had returned to the key.
 	ResumedAt time.Time `json:"resumed_at,omitzero"`
 	// Revocation has the time of the first revocation, the earliest suspicion, and the other fields of the revocation that
 	// set Cause. It keeps the actor and reason of an emergency that has withdrawn the key.
@@ -104,6 +104,9 @@ type Router struct {
 	ActiveSKI    model.SKI `json:"active_ski,omitzero"`
 	Quarantine   Decision  `json:"quarantine,omitzero"`
 	Decommission Decision  `json:"decommission,omitzero"`
+	// Exemption is the latest KindGatesExempted, which lasts until ExemptUntil.
+	Exemption   Decision  `json:"exemption,omitzero"`
+	ExemptUntil time.Time `json:"exempt_until,omitzero"`
 
 	// activations is sorted by time.
 	activations []activation

@@ -24,6 +24,9 @@ type State struct {
 	// requests holds the position of each entry with an ID.
 	requests table[requestID, uint64]
 
+	// exemptionPosition is that of the last KindGatesExempted.
+	exemptionPosition uint64
+
 	notices Notices
 	retired []retirement
 	// tlsRevocations holds the latest Entry.IssuedUntil of each subject.

@@ -64,6 +64,7 @@ var rulesByKind = map[Kind]struct {
 	KindMemberRevoked:          {authorityFederation, fieldMember},
 	KindCAKeyReplaced:          {authorityFederation, fieldSKI},
 	KindOriginsEnded:           {authorityFederation, fieldMember},
+	KindGatesExempted:          {authorityFederation, fieldMember | fieldRouter},
 	KindRootRetired:            {authorityFederation, fieldSKI},
 }
 
@@ -115,6 +116,8 @@ func validateEntry(entry *Entry) *Refusal {
 		return newRefusal(CodeInvalid, "proof has %d bytes; the limit is %d", len(entry.Proof), MaxProofBytes)
 	case entry.Kind == KindKeyRevoked && entry.Cause != CauseScheduled && entry.Cause != CauseEmergency:
 		return newRefusal(CodeInvalid, "cause is %q; expected %s or %s", entry.Cause, CauseScheduled, CauseEmergency)
+	case entry.Kind == KindGatesExempted && (entry.ExpiresAt.IsZero() || entry.ExpiresAt.After(entry.Time.Add(MaxExemption))):
+		return newRefusal(CodeInvalid, "an exemption needs an expires_at within %d days", MaxExemption/(24*time.Hour))
 	case entry.IssuedUntil.After(entry.Time.Add(MaxClockLead)):
 		return newRefusal(CodeInvalid, "issued_until %s is ahead of the repository's clock, %s; check both clocks",
 			entry.IssuedUntil.UTC().Format(time.RFC3339), entry.Time.UTC().Format(time.RFC3339))

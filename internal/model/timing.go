@@ -23,6 +23,10 @@ func (c Cycle) ExpiryMargin() time.Duration { return 3 * time.Duration(c) }
 // before the router asks for those routes unsigned.
 func (c Cycle) DrainStallTimeout() time.Duration { return time.Duration(c) }
 
+// SessionLinger is how long an ended BGPsec session still links its routers in one island: with the default
+// timers, the other end has then noticed the failure and dropped its retained routes.
+func (c Cycle) SessionLinger() time.Duration { return c.DefaultHoldTime() + c.DefaultRestartTime() }
+
 // GateAlarmDelay is how long a gate may stay closed before the CA raises an alarm.
 func (c Cycle) GateAlarmDelay() time.Duration { return 3 * time.Duration(c) }
 

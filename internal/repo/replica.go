@@ -248,12 +248,12 @@ func (r *replica) publishView() {
 func (r *replica) replaceView(next *replicaView) {
 	previous := r.view.Load()
 	isLeaderChanged := next.leaderID != previous.leaderID || next.status.Term != previous.status.Term
-	if next.leaderID == r.id && (isLeaderChanged || next.state.RosterVersion != previous.state.RosterVersion) {
-		r.reports.SetRouterList(next.state.listRouters())
+	if next.leaderID == r.id {
+		r.updateGateInputs(previous.state, next.state, isLeaderChanged)
 	}
 	if isLeaderChanged {
 		if next.leaderID == r.id {
-			r.reports.Reset(next.state.Position.Epoch)
+			r.reports.Reset(next.state.Position.Epoch, next.state.ForeignPeerRouters)
 		} else {
 			r.reports.Suspend()
 		}

@@ -46,7 +46,7 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 		return r.transport.setReplicas(reloaded.Replicas)
 	})
 	err := process.Run(ctx, r.runLoop, r.transport.runSenders, r.monitorAlarms, r.followTrust, r.upgradeFormat,
-		r.monitorQuorum, r.followClocks, r.runRestoration,
+		r.monitorQuorum, r.storeReportedFacts, r.followClocks, r.runRestoration,
 		r.revocations.Run, r.deriveRevocations, r.runRevocationImport)
 	return errors.Join(err, r.storage.Close())
 }

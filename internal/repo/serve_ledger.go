@@ -96,6 +96,9 @@ func (s *state) admitSignedEntries(
 			refusals[index] = &ledger.Refusal{Code: ledger.CodeForbidden, Text: err.Error()}
 			continue
 		}
+		if refusals[index] = s.checkExemption(entry); refusals[index] != nil {
+			continue
+		}
 		entry.ASN = s.selectEntryASN(issuers, entry.Member, model.KeyID{ASN: entry.ASN, SKI: entry.SKI})
 		verified = append(verified, entry)
 	}

@@ -41,6 +41,8 @@ type state struct {
 	History        history
 	Trust          trustState
 	Ledger         ledger.State
+	// ForeignPeerRouters holds sorted reporter IDs; see storeForeignPeers.
+	ForeignPeerRouters []uint64
 	// IsRepublishing withholds RRDP after `repo recover`; see readServable.
 	IsRepublishing bool
 	// RecoveredAt is the last recovery of a state without a ledger, which may have lost one. No command depends on it.
@@ -96,6 +98,7 @@ type command struct {
 	Trust        *trustCommand
 	// EndsRepublication clears state.IsRepublishing.
 	EndsRepublication bool
+	ForeignPeers      *foreignPeersCommand
 	// StartsAuthorityLogs only raises the format version.
 	StartsAuthorityLogs bool
 }
@@ -140,6 +143,9 @@ func (s *state) applyChange(command *command) *state {
 	switch {
 	case command.Log != nil:
 		return s.applyLogCommand(command)
+	case command.ForeignPeers != nil:
+		next.ForeignPeerRouters = command.ForeignPeers.ReporterIDs
+		return &next
 	case command.StartsAuthorityLogs:
 		return &next
 	case command.EndsRepublication:

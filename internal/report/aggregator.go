@@ -1,27 +1,24 @@
 // Package report owns the path of router reports and drain probes between caches, the repository
 // leader and CAs: the in-memory aggregator, its HTTP server, and the clients of both sides.
+//
+// The aggregator derives a snapshot from the reports: the islands that BGPsec sessions form, each with an index
+// of its routers. A gate reads the indexes of its signer's island, so its cost does not depend on the island's size.
 package report
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
+	"unique"
 
 	"pathseal.example/pathseal/internal/base/clock"
-	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// Bounds on the aggregator's state.
-const (
-	// MaxProbeCount bounds the active probes of the federation, and so the answers in one report.
-	MaxProbeCount = 4096
-	// maxProbesPerNetwork keeps one member from using all of MaxProbeCount.
-	maxProbesPerNetwork = 256
-	// MaxRoutersPerNetwork bounds the routers that one member enrols or reports for.
-	MaxRoutersPerNetwork = 1024
-)
+// MaxRoutersPerNetwork bounds the routers that one member enrols or reports for.
+const MaxRoutersPerNetwork = 1024
 
 type routerID struct {
 	asn  uint32
@@ -32,61 +29,75 @@ func compareRouterIDs(x, y routerID) int {
 	return cmp.Or(cmp.Compare(x.asn, y.asn), cmp.Compare(x.name, y.name))
 }
 
-func compareProbes(x, y api.Probe) int {
-	if x.Wave != y.Wave {
-		return cmp.Compare(x.Wave, y.Wave)
-	}
-	return cmp.Or(x.Key.Compare(y.Key), cmp.Compare(x.PreviousWave, y.PreviousWave), cmp.Compare(encodeEmergency(x), encodeEmergency(y)))
-}
+func (id routerID) computeReporterID() uint64 { return api.ComputeReporterID(id.asn, id.name) }
 
-// routerRecord is the latest report of one router. Its degraded ASNs are sorted, and so are its answers, by waveID.
-type routerRecord struct {
-	id       routerID
-	enrolled bool
-	reported bool
-	// requiredIndex is the index in Aggregator.required, if enrolled.
-	requiredIndex int
+// routerState is what a router's reports have said. Its slices are immutable, so a snapshot can copy it.
+type routerState struct {
+	hasReported bool
 	// lastReportAt is the time of the record's creation until the router has reported.
 	lastReportAt time.Time
-	report       api.RouterReport
-	sequences    sequenceFilter
-	// caches are the last few that have forwarded its reports.
-	caches []*cacheRecord
-	// formerPeers holds the PeerIDs of its earlier reports, with the time until which each was listed.
-	formerPeers map[uint64]time.Time
+	// report has sorted degraded ASNs, and answers sorted by waveID. degradedSet is equal for equal lists of the former.
+	report      api.RouterReport
+	degradedSet unique.Handle[string]
+	summary     answerSummary
+	// sessions is sorted by peerID. sessionsChangedAt is when the established ones last changed.
+	sessions          []session
+	sessionsChangedAt time.Time
 }
 
 // getDetails returns the zero value for unknown details.
-func (r *routerRecord) getDetails() *api.RouterDetails {
-	return cmp.Or(r.report.Details, &api.RouterDetails{})
+func (s *routerState) getDetails() *api.RouterDetails { return cmp.Or(s.report.Details, &noDetails) }
+
+var noDetails api.RouterDetails
+
+// routerRecord is the aggregator's entry for a router that is enrolled or has reported.
+type routerRecord struct {
+	routerState
+	id         routerID
+	reporterID uint64
+	isEnrolled bool
+	sequences  sequenceFilter
+	// caches are the last few that have forwarded its reports.
+	caches []*cacheRecord
+	// hasForeignPeer means that the router had a foreign BGPsec peer when it was last known to run.
+	hasForeignPeer bool
+	// foreignPeerHeldUntil keeps a hasForeignPeer from an earlier leader, which knew the sessions of the router's earlier processes.
+	foreignPeerHeldUntil time.Time
+	// wasResponsive is the router's state in the latest snapshot.
+	wasResponsive bool
 }
 
-type probeSet struct {
-	probes    []api.Probe
-	expiresAt time.Time
-	// fallbackKeys holds the keys of the probes with api.GateQuery.AllowsFallback.
-	fallbackKeys []model.KeyID
+// Exemption releases a router from all gates until a time.
+type Exemption struct {
+	ASN    uint32
+	Router string
+	Until  time.Time
 }
 
 // Aggregator holds the latest report of every router and the active probes, and evaluates gates.
 // It does no I/O, reads no clock and is not safe for concurrent use.
 type Aggregator struct {
-	cycle        model.Cycle
+	cycle model.Cycle
+	// startedAt is the time of the first SetRouterList.
+	startedAt    time.Time
 	routers      map[routerID]*routerRecord
 	routerCounts map[uint32]int
-	required     []*routerRecord
-	// requiredByID holds required by api.ComputeReporterID.
-	requiredByID map[uint64]*routerRecord
-	nonReporting []routerID
-	answers      answerIndex
+	// sortedRouters is nil after a change of the keys of routers.
+	sortedRouters []*routerRecord
+	nonReporting  []routerID
+	// exemptions holds the end of each exemption by reporter ID.
+	exemptions map[uint64]time.Time
 	// externalRouters has an entry for each network whose CA has listed them.
 	externalRouters map[uint32][]ExternalRouter
 	caches          map[uint32]map[string]*cacheRecord
-	countProbes     map[api.Probe]countProbe
-	probeSets       map[uint32]probeSet
 	purgePositions  map[uint32]model.Position
-	probeCount      int
-	probeVersion    uint64
+	probeRegistry
+
+	snapshot *snapshot
+	// snapshotCount counts the snapshots, and refreshCount also the changes of their reports.
+	snapshotCount, refreshCount uint64
+	// isTopologyOutdated means that an input of the snapshot's topology has changed, and areReportsOutdated that a report has.
+	isTopologyOutdated, areReportsOutdated bool
 }
 
 // NewAggregator returns an aggregator with no router list, reports or probes.
@@ -94,164 +105,130 @@ func NewAggregator(cycle time.Duration) *Aggregator {
 	return &Aggregator{
 		cycle:           model.Cycle(cycle),
 		routers:         map[routerID]*routerRecord{},
-		answers:         answerIndex{},
 		routerCounts:    map[uint32]int{},
-		probeSets:       map[uint32]probeSet{},
 		purgePositions:  map[uint32]model.Position{},
 		externalRouters: map[uint32][]ExternalRouter{},
 		caches:          map[uint32]map[string]*cacheRecord{},
-		countProbes:     map[api.Probe]countProbe{},
+		probeRegistry:   newProbeRegistry(),
 	}
 }
 
 // SetRouterList replaces the enrolled routers. The silence of a router that has not reported counts
 // from now, so a new aggregator never skips a router earlier than its predecessor would have.
 func (a *Aggregator) SetRouterList(routerList []api.EnrolledRouter, now time.Time) {
-	for _, record := range a.required {
-		record.enrolled = false
+	a.startedAt = cmp.Or(a.startedAt, now)
+	for _, record := range a.routers {
+		record.isEnrolled = false
 	}
-	a.required, a.nonReporting = nil, nil
-	a.requiredByID = map[uint64]*routerRecord{}
+	a.nonReporting = nil
 	for _, router := range routerList {
-		if !router.Reporting {
-			a.nonReporting = append(a.nonReporting, routerID{router.ASN, router.Name})
-		} else if record := a.ensureRecord(routerID{router.ASN, router.Name}, now); !record.enrolled {
-			record.enrolled = true
-			a.required = append(a.required, record)
-			a.requiredByID[api.ComputeReporterID(router.ASN, router.Name)] = record
+		if id := (routerID{router.ASN, router.Name}); router.Reporting {
+			a.ensureRecord(id, now).isEnrolled = true
+		} else {
+			a.nonReporting = append(a.nonReporting, id)
 		}
 	}
-	slices.SortFunc(a.required, func(x, y *routerRecord) int { return compareRouterIDs(x.id, y.id) })
 	slices.SortFunc(a.nonReporting, compareRouterIDs)
-	a.rebuildAnswerIndex()
 	for id, record := range a.routers {
-		if !record.enrolled && now.Sub(record.lastReportAt) > a.cycle.FreshnessLimit() {
+		if !record.isEnrolled && now.Sub(record.lastReportAt) > a.cycle.FreshnessLimit() {
 			delete(a.routers, id)
 			a.routerCounts[id.asn]--
+			a.sortedRouters = nil
 		}
 	}
+	a.isTopologyOutdated = true
 }
 
-func (a *Aggregator) rebuildAnswerIndex() {
-	clear(a.answers)
-	for _, set := range a.probeSets {
-		a.answers.replaceProbes(nil, set.probes, a.required)
+// SetExemptions replaces the exemptions, whose times are on the aggregator's clock.
+func (a *Aggregator) SetExemptions(exemptions []Exemption) {
+	a.exemptions = map[uint64]time.Time{}
+	for _, exemption := range exemptions {
+		a.exemptions[api.ComputeReporterID(exemption.ASN, exemption.Router)] = exemption.Until
 	}
-	for index, record := range a.required {
-		record.requiredIndex = index
-		a.answers.replaceAnswers(index, nil, record.report.Answers)
+	a.isTopologyOutdated = true
+}
+
+// InheritForeignPeers takes an earlier leader's result of ListForeignPeerRouters. It follows the first SetRouterList.
+func (a *Aggregator) InheritForeignPeers(reporterIDs []uint64) {
+	for _, record := range a.routers {
+		if _, isListed := slices.BinarySearch(reporterIDs, record.reporterID); isListed {
+			record.hasForeignPeer, record.foreignPeerHeldUntil = true, a.startedAt.Add(a.cycle.SessionLinger())
+		}
 	}
+	a.isTopologyOutdated = true
+}
+
+// ListForeignPeerRouters returns, sorted, the reporter IDs of the enrolled routers that have or last had a foreign BGPsec peer.
+func (a *Aggregator) ListForeignPeerRouters(now time.Time) (reporterIDs []uint64) {
+	a.refreshSnapshot(now)
+	for _, record := range a.routers {
+		if record.isEnrolled && record.hasForeignPeer {
+			reporterIDs = append(reporterIDs, record.reporterID)
+		}
+	}
+	slices.Sort(reporterIDs)
+	return reporterIDs
 }
 
 func (a *Aggregator) ensureRecord(id routerID, now time.Time) *routerRecord {
 	record := a.routers[id]
 	if record == nil {
-		record = &routerRecord{id: id, lastReportAt: now}
+		record = &routerRecord{id: id, reporterID: id.computeReporterID(), routerState: routerState{lastReportAt: now}}
 		a.routers[id] = record
 		a.routerCounts[id.asn]++
+		a.sortedRouters = nil
 	}
 	return record
 }
 
-// AddReport stores a report unless it repeats or precedes a known one, and takes ownership of
+func (a *Aggregator) listSortedRouters() []*routerRecord {
+	if a.sortedRouters == nil {
+		a.sortedRouters = slices.SortedFunc(maps.Values(a.routers), func(x, y *routerRecord) int { return compareRouterIDs(x.id, y.id) })
+	}
+	return a.sortedRouters
+}
+
+// AddReport stores a report with all its answers unless it repeats or precedes a known one, and takes ownership of
 // its lists. It keeps reports of routers that are not enrolled yet, since a router list may follow.
 // receivedAt is when a cache received the report.
 func (a *Aggregator) AddReport(report api.RouterReport, receivedAt time.Time) {
+	a.addSummarizedReport(report, answerSummary{}, receivedAt)
+}
+
+// addSummarizedReport also accepts the latest report again, if it is summarized against a list of probes that is no older.
+func (a *Aggregator) addSummarizedReport(report api.RouterReport, summary answerSummary, receivedAt time.Time) {
 	id := routerID{report.ASN, report.Router}
 	if a.routers[id] == nil && a.routerCounts[id.asn] >= MaxRoutersPerNetwork {
 		return
 	}
 	record := a.ensureRecord(id, receivedAt)
-	// A cache sends a new leader its last report of a process that may have been replaced long ago.
-	isSuperseded := record.reported && report.Incarnation != record.report.Incarnation &&
-		record.lastReportAt.Sub(receivedAt) > a.cycle.PollInterval()
-	// A cache of release 0.2 may have delivered the same report first, without its details.
-	if report.Incarnation == record.report.Incarnation && report.Sequence == record.report.Sequence && record.reported {
-		record.report.Details = cmp.Or(record.report.Details, report.Details)
-	}
-	if isSuperseded || !record.sequences.acceptMessage(report.Incarnation, report.Sequence) {
+	previous := record.routerState
+	isSameProcess := previous.hasReported && report.Incarnation == previous.report.Incarnation
+	switch {
+	case isSameProcess && report.Sequence == previous.report.Sequence:
+		if summary.listVersion == 0 || summary.listVersion < previous.summary.listVersion {
+			return
+		}
+		receivedAt = previous.lastReportAt
+	case previous.hasReported && !isSameProcess && previous.lastReportAt.Sub(receivedAt) > a.cycle.PollInterval():
+		return // A cache sends a new leader its last report of a process that may have been replaced long ago.
+	case !record.sequences.acceptMessage(report.Incarnation, report.Sequence):
 		return
+	case previous.hasReported:
+		receivedAt = clock.SelectLater(receivedAt, previous.lastReportAt)
 	}
 	report.Answers = normalizeAnswers(report.Answers)
 	slices.Sort(report.DegradedASNs)
-	if record.enrolled {
-		a.answers.replaceAnswers(record.requiredIndex, record.report.Answers, report.Answers)
+	summary.through = min(summary.through, a.probeVersion)
+	record.hasReported, record.lastReportAt = true, receivedAt
+	record.report, record.summary = report, summary
+	record.degradedSet = internASNs(report.DegradedASNs)
+	hasNewSessions := !isSameProcess || !haveSameSessions(previous.getDetails(), record.getDetails())
+	if hasNewSessions {
+		record.updateSessions(&previous, a.cycle.SessionLinger())
 	}
-	if record.reported {
-		receivedAt = clock.SelectLater(receivedAt, record.lastReportAt)
-	}
-	record.recordFormerPeers(report.Details, receivedAt, a.cycle.FreshnessLimit())
-	record.report = report
-	record.reported = true
-	record.lastReportAt = receivedAt
-}
-
-// allAcceptUnsigned reports whether every enrolled router has said that it accepts unsigned routes, and has no rule on the path state.
-func (a *Aggregator) allAcceptUnsigned() bool {
-	return !slices.ContainsFunc(a.required, func(record *routerRecord) bool {
-		details := record.report.Details
-		return details == nil || details.NoFallback == api.CauseRejectsUnsigned || details.MatchesPathState
-	})
-}
-
-// SetProbes replaces the probes of one network, in order of priority, until expiresAt.
-// Probes beyond the limits are left out, so their gates stay closed until a later call finds capacity.
-func (a *Aggregator) SetProbes(asn uint32, probes []api.Probe, expiresAt time.Time) {
-	previous := a.probeSets[asn].probes
-	a.probeCount -= len(previous)
-	probes = probes[:min(len(probes), maxProbesPerNetwork, MaxProbeCount-a.probeCount)]
-	a.probeCount += len(probes)
-	if !slices.Equal(previous, probes) {
-		a.answers.replaceProbes(previous, probes, a.required)
-		a.probeVersion++
-	}
-	if len(probes) == 0 {
-		delete(a.probeSets, asn)
-	} else {
-		a.probeSets[asn] = probeSet{probes: probes, expiresAt: expiresAt}
-	}
-}
-
-// setFallbackKeys follows SetProbes with the probes of gates.
-func (a *Aggregator) setFallbackKeys(asn uint32, gates []api.GateQuery) {
-	set := a.probeSets[asn]
-	for _, gate := range gates {
-		if gate.AllowsFallback && slices.Contains(set.probes, gate.Probe) {
-			set.fallbackKeys = append(set.fallbackKeys, gate.Probe.Key)
-			a.probeSets[asn] = set
-		}
-	}
-}
-
-// listFallbackKeys returns, sorted, the keys under which routers may ask a stalled peer for unsigned routes.
-func (a *Aggregator) listFallbackKeys() (keys []model.KeyID) {
-	for _, set := range a.probeSets {
-		keys = append(keys, set.fallbackKeys...)
-	}
-	if len(keys) == 0 || !a.allAcceptUnsigned() {
-		return nil
-	}
-	return sortedset.New(keys, model.KeyID.Compare)
-}
-
-// ExpireProbes removes the probes of CAs that stopped renewing them.
-func (a *Aggregator) ExpireProbes(now time.Time) {
-	for asn, set := range a.probeSets {
-		if now.After(set.expiresAt) {
-			a.SetProbes(asn, nil, now)
-		}
-	}
-	a.removeCountProbes(func(_ api.Probe, registered countProbe) bool { return now.After(registered.expiresAt) })
-}
-
-// ListProbes returns the active drain probes, sorted by wave.
-func (a *Aggregator) ListProbes() []api.Probe {
-	probes := make([]api.Probe, 0, a.probeCount)
-	for _, set := range a.probeSets {
-		probes = append(probes, set.probes...)
-	}
-	slices.SortFunc(probes, compareProbes)
-	return probes
+	a.isTopologyOutdated = a.isTopologyOutdated || hasNewSessions || !record.wasResponsive
+	a.areReportsOutdated = a.areReportsOutdated || previous.summary.through != summary.through || !hasSameContent(previous.report, report)
 }
 
 // sequenceFilter drops repeated and reordered messages of one sender. Incarnations have no order,

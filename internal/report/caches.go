@@ -24,6 +24,9 @@ type cacheRecord struct {
 	hasPush bool
 	// sessionCounts holds the number of standard RTR sessions from each address.
 	sessionCounts map[netip.Addr]int
+	// routers holds those whose reports it has forwarded. assignment is derived from them, or nil.
+	routers    map[*routerRecord]struct{}
+	assignment *assignment
 }
 
 // ExternalRouter is a router that its CA expects to have a standard RTR session at a cache.
@@ -46,10 +49,11 @@ func (a *Aggregator) recordHeartbeat(cache identity.Identity, request *cacheRequ
 				return caches[x].lastContactAt.Compare(caches[y].lastContactAt)
 			}))
 		}
-		caches[cache.Name] = &cacheRecord{}
+		caches[cache.Name] = &cacheRecord{routers: map[*routerRecord]struct{}{}}
 	}
 	record := caches[cache.Name]
-	*record = cacheRecord{now, request.HasPush, make(map[netip.Addr]int, len(request.StandardClients))}
+	record.lastContactAt, record.hasPush = now, request.HasPush
+	record.sessionCounts = make(map[netip.Addr]int, len(request.StandardClients))
 	for _, address := range request.StandardClients {
 		record.sessionCounts[address.WithZone("")]++
 	}
@@ -66,6 +70,9 @@ func (a *Aggregator) setExternalRouters(asn uint32, routers []ExternalRouter) {
 }
 
 func (r *routerRecord) addCache(cache *cacheRecord) {
+	if _, isKnown := cache.routers[r]; !isKnown {
+		cache.routers[r], cache.assignment = struct{}{}, nil
+	}
 	if !slices.Contains(r.caches, cache) {
 		r.caches = append(r.caches[max(len(r.caches)-maxCachesPerRouter+1, 0):], cache)
 	}
@@ -145,16 +152,25 @@ func hasSpareSessions(caches []*cacheRecord, assignedCounts map[netip.Addr]int, 
 	return requiredCount <= 0
 }
 
+// addDisconnected takes the result of listAllDisconnected. An external router can be only in an island of unknown extent.
+func addDisconnected(evidence *api.GateEvidence, disconnected []api.Holdout) {
+	if evidence.NonReportingCount > 0 {
+		evidence.Disconnected, evidence.DisconnectedCount = disconnected[:min(len(disconnected), maxNamedHoldouts)], len(disconnected)
+	}
+}
+
 // listAllDisconnected is listDisconnected for the federation. It includes the routers that cannot
 // report and whose CA has not said whether they are external.
 func (a *Aggregator) listAllDisconnected(now time.Time) (disconnected []api.Holdout) {
 	for index, id := range a.nonReporting {
 		if _, isDeclared := a.externalRouters[id.asn]; !isDeclared {
-			reason := "its RTR session is unknown: its CA is down or of release 0.2"
+			reason := "its RTR session is unknown: its CA is down"
 			disconnected = append(disconnected, newHoldout(id, api.CauseNoRTRSession, reason))
 		} else if index == 0 || a.nonReporting[index-1].asn != id.asn {
 			disconnected = append(disconnected, a.listDisconnected(id.asn, now)...)
 		}
 	}
-	return disconnected
+	return slices.DeleteFunc(disconnected, func(router api.Holdout) bool {
+		return now.Before(a.exemptions[api.ComputeReporterID(router.ASN, router.Router)])
+	})
 }

@@ -14,25 +14,20 @@ import (
 type Client struct {
 	http     *httpapi.Client
 	replicas *failover.Group
-	silence  silenceMemory
 }
 
 // NewClient returns a client of the replicas, each "host:port" or "https://host:port".
 func NewClient(httpClient *http.Client, replicas []string, cycle time.Duration) *Client {
-	return &Client{
-		http: &httpapi.Client{HTTP: httpClient}, replicas: failover.NewGroup(replicas, cycle), silence: silenceMemory{maxAge: cycle},
-	}
+	return &Client{http: &httpapi.Client{HTTP: httpClient}, replicas: failover.NewGroup(replicas, cycle)}
 }
 
 // QueryGates registers the request's probes and returns the evidence for each of its gates.
 func (c *Client) QueryGates(ctx context.Context, request GateRequest) (GateResponse, error) {
-	request.Silence = c.silence.loadSummary()
 	response, err := postWithFailover[GateResponse](ctx, c, pathGates, request, request.Wait)
 	if err == nil && len(response.Evidence) != len(request.Gates) {
 		err = fmt.Errorf("response has evidence for %d gates, expected %d", len(response.Evidence), len(request.Gates))
 	}
 	if err == nil {
-		c.silence.storeSummary(response.Silence)
 		response.convertDeadlines(time.Now())
 	}
 	return response, err
@@ -43,7 +38,7 @@ func (r *GateResponse) convertDeadlines(now time.Time) {
 	for _, evidence := range r.Evidence {
 		for index := range evidence.Holdouts {
 			if deadline := &evidence.Holdouts[index].WaitEndsAt; !deadline.IsZero() {
-				*deadline = now.Add(deadline.Sub(r.Silence.MeasuredAt)).Round(0)
+				*deadline = now.Add(deadline.Sub(r.Clock.MeasuredAt)).Round(0)
 			}
 		}
 	}

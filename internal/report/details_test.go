@@ -30,69 +30,28 @@ func enrolRouters(names ...string) (routers []api.EnrolledRouter) {
 	return routers
 }
 
-func TestOnlyRoutersThatSaySoCountAsProtected(t *testing.T) {
-	aggregator := NewAggregator(testCycle)
-	aggregator.SetRouterList(enrolRouters("mixed caches", "never reported", "old", "strict"), testStart)
-	for _, report := range []api.RouterReport{
-		{Router: "mixed caches"},
-		{Router: "mixed caches", Details: &api.RouterDetails{}},
-		{Router: "old"},
-		{Router: "strict", Details: &api.RouterDetails{NoFallback: api.CauseRejectsUnsigned}},
-	} {
-		report.ASN, report.Position = 64501, testPosition
-		aggregator.AddReport(report, testStart)
-	}
-	evidence := aggregator.EvaluateGate(testASN, api.GateQuery{Position: testPosition}, 0, testStart.Add(3*testCycle))
-	assert.Equal(t, []string{"never reported", "old", "strict"}, listNames(evidence.Unprotected))
-	assert.Equal(t, 3, evidence.CountUnprotected())
-	assert.Equal(t, 3, evidence.ConfirmedCount, "a silent router keeps the keys that it has confirmed")
-	assert.False(t, evidence.IsConfirmedByAll())
-}
-
-func TestProbesKeepSignaturesUnlessEveryRouterAcceptsUnsignedRoutes(t *testing.T) {
-	server := startServer(enrolRouters("r1"))
-	_, err := connectClient(server, testASN, identity.RoleCA).QueryGates(t.Context(),
-		GateRequest{Gates: []api.GateQuery{{Probe: testProbe, AllowsFallback: true}}})
-	require.NoError(t, err)
-	var known probeVersion
-	for sequence, details := range []*api.RouterDetails{
-		nil, {}, {NoFallback: api.CauseRejectsUnsigned}, {NoFallback: api.CausePeerWithoutFallback}, {MatchesPathState: true},
-	} {
-		report := packReport(api.RouterReport{ASN: 64501, Router: "r1", Sequence: uint64(sequence), Details: details})
-		require.NoError(t, server.addReports(identity.Identity{ASN: 64501}, &cacheRequest{Reports: []packedReport{report}}))
-		response, err := server.pollProbes(t.Context(), &cacheRequest{Known: known}, 0)
-		require.NoError(t, err)
-		known = response.Version
-		probes, err := response.decodeProbes(nil)
-		require.NoError(t, err)
-		probes, err = response.listAllProbes(probes)
-		require.NoError(t, err)
-		require.Len(t, probes, 1)
-		assert.Equal(t, sequence%2 == 0, probes[0].KeepsSignatures, "details %+v", details)
-	}
-}
-
 func TestOnlyAProbeWhoseGateAllowsTheFallbackLacksKeepsSignatures(t *testing.T) {
-	server := startServer(enrolRouters("r1"))
-	report := packReport(api.RouterReport{ASN: 64501, Router: "r1", Details: &api.RouterDetails{}})
-	require.NoError(t, server.addReports(identity.Identity{ASN: 64501}, &cacheRequest{Reports: []packedReport{report}}))
-	otherProbe := testProbe
-	otherProbe.Key.SKI[0]++
-	otherProbe.Wave++
-	var known probeVersion
-	for sequence, allowsFallback := range []bool{false, true, false} {
-		_, err := connectClient(server, testASN, identity.RoleCA).QueryGates(t.Context(), GateRequest{
-			Sequence: uint64(sequence), Gates: []api.GateQuery{{Probe: testProbe, AllowsFallback: allowsFallback}, {Probe: otherProbe}},
-		})
-		require.NoError(t, err)
-		response, err := server.pollProbes(t.Context(), &cacheRequest{Known: known}, 0)
-		require.NoError(t, err)
-		require.NotEqual(t, known, response.Version)
-		known = response.Version
-		probes, err := response.listAllProbes([]api.Probe{testProbe, otherProbe})
-		require.NoError(t, err)
-		assert.Equal(t, !allowsFallback, probes[0].KeepsSignatures)
-		assert.True(t, probes[1].KeepsSignatures)
+	for _, acceptsIslands := range []bool{false, true} {
+		server := startServer(enrolRouters("r1"))
+		otherProbe := testProbe
+		otherProbe.Key.SKI[0]++
+		otherProbe.Wave++
+		var known knownProbes
+		for sequence, allowsFallback := range []bool{false, true, false} {
+			// The flags that only the leader sets must not yield further probes.
+			gates := []api.GateQuery{{Probe: testProbe, AllowsFallback: allowsFallback}, {Probe: otherProbe}, {Probe: otherProbe}}
+			gates[2].Probe.CountOnly = true
+			_, err := connectClient(server, testASN, identity.RoleCA).QueryGates(t.Context(), GateRequest{Sequence: uint64(sequence), Gates: gates})
+			require.NoError(t, err)
+			request := &cacheRequest{Known: known.version, AcceptsIslands: acceptsIslands, AssignmentDigest: known.assignmentDigest}
+			response, err := server.pollProbes(t.Context(), identity.Identity{ASN: 64501}, request, 0)
+			require.NoError(t, err)
+			known, err = known.applyResponse(response)
+			require.NoError(t, err)
+			expected := []api.Probe{testProbe, otherProbe}
+			expected[0].KeepsSignatures, expected[1].KeepsSignatures = !allowsFallback, true
+			assert.ElementsMatch(t, expected, joinProbeLists(known.listProbeLists()))
+		}
 	}
 }
 
@@ -123,7 +82,7 @@ func TestExternalRoutersAreMatchedWithStandardSessions(t *testing.T) {
 
 func TestSurveySumsAnswersAndLeavesNoProbe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server := startServer(enrolRouters("fast", "old", "paused", "unmeasured"))
+		server := startServer(enrolRouters("fast", "paused", "unmeasured"))
 		submitReport := func(name string, details *api.RouterDetails, routeCounts ...int) {
 			report := api.RouterReport{ASN: 64501, Router: name, Position: testPosition, Fresh: true, Details: details}
 			for _, routeCount := range routeCounts {
@@ -136,22 +95,21 @@ func TestSurveySumsAnswersAndLeavesNoProbe(t *testing.T) {
 		submitReport("fast", &api.RouterDetails{RoutesPerSecond: 100}, 300)
 		submitReport("unmeasured", &api.RouterDetails{}, 500)
 		submitReport("paused", &api.RouterDetails{})
-		submitReport("old", nil)
 		time.AfterFunc(time.Second, func() {
-			response, err := server.pollProbes(t.Context(), &cacheRequest{}, 0)
+			response, err := server.pollProbes(t.Context(), identity.Identity{}, &cacheRequest{}, 0)
 			assert.NoError(t, err)
-			assert.Empty(t, response.PackedProbes, "a cache of release 0.2 reads only these")
+			assert.Empty(t, response.PackedProbes, "a cache of release 0.3 takes these for drain probes")
 			assert.NotEmpty(t, response.PackedCountProbes)
 		})
 		request := SurveyRequest{Wave: 5, Keys: []model.KeyID{testProbe.Key}, Position: testPosition}
 		survey, err := connectClient(server, testASN, identity.RoleCA).SurveyRouters(t.Context(), request)
 		require.NoError(t, err)
 		assert.Equal(t, 800, survey.RouteCount)
-		assert.Equal(t, 2, survey.UncountedCount)
+		assert.Equal(t, 1, survey.UncountedCount)
 		assert.InDelta(t, 5, survey.ResignSeconds, 0.001)
 		assert.Equal(t, []string{"paused"}, listNames(survey.CutOff))
 		assert.Equal(t, []string{"unmeasured"}, listNames(survey.Stalled))
-		assert.Empty(t, server.aggregator.listCountProbes())
+		assert.Empty(t, server.aggregator.countProbes)
 
 		_, err = connectClient(server, 64501, identity.RoleCA).SurveyRouters(t.Context(), request)
 		assert.Equal(t, http.StatusForbidden, httpapi.GetStatus(err))

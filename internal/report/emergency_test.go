@@ -39,7 +39,8 @@ func startBusyCache(t *testing.T) *busyCache {
 	}
 	forwarder = NewForwarder(ForwarderOptions{
 		Client: connectClient(cache.server, 64501, identity.RoleCache), Cycle: testCycle, Push: true,
-		OnProbes: func(probes []api.Probe) {
+		OnProbes: func(lists []api.ProbeList, _ int) {
+			probes := joinProbeLists(lists)
 			cache.listCount.Add(1)
 			report.Answers = nil
 			for _, probe := range probes {

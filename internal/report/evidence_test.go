@@ -35,7 +35,7 @@ func TestHoldoutNamesCauseAndNextStep(t *testing.T) {
 		aggregator.SetRouterList(testRouterList, testStart)
 		test.report.ASN, test.report.Router = 64501, "r1"
 		aggregator.AddReport(test.report, testStart)
-		holdouts := aggregator.EvaluateGate(testASN, test.query, 0, testStart.Add(test.silence)).Holdouts
+		holdouts := aggregator.EvaluateGate(testASN, test.query, testStart.Add(test.silence)).Holdouts
 		require.Len(t, holdouts, 1, cause)
 		assert.Equal(t, cause, holdouts[0].Cause)
 		assert.NotEmpty(t, holdouts[0].NextStep, cause)
@@ -52,28 +52,30 @@ func TestEvidenceTotalsRoutesAndNamesSkippedRouters(t *testing.T) {
 	}
 	aggregator.SetRouterList(routerList, testStart)
 	query := api.GateQuery{Probe: api.Probe{Key: testProbe.Key, Wave: 1}}
-	evidence := aggregator.EvaluateGate(testASN, query, 0, now)
+	evidence := aggregator.EvaluateGate(testASN, query, now)
 	assert.True(t, evidence.IsMajoritySilent())
 	assert.Equal(t, 4, evidence.SkippedCount)
-	assert.False(t, aggregator.isGateOpen(requester{asn: testASN}, query, now, new(0)))
+	assert.False(t, evidence.IsOpen(query))
 
 	for name, routeCount := range map[string]int{"a": 5, "b": 7, "c": 0} {
 		answers := []api.ProbeAnswer{{Key: testProbe.Key, Wave: 1, RouteCount: routeCount}}
 		aggregator.AddReport(api.RouterReport{ASN: 64501, Router: name, Answers: answers}, now)
 	}
-	evidence = aggregator.EvaluateGate(testASN, query, 0, now)
+	evidence = aggregator.EvaluateGate(testASN, query, now)
 	require.Len(t, evidence.Skipped, 1)
 	assert.Equal(t, "dead", evidence.Skipped[0].Router)
 	evidence.Holdouts, evidence.Skipped = nil, nil
 	assert.Equal(t, api.GateEvidence{
 		HoldoutCount: 2, DependentCount: 2, RouteCount: 12, AnsweredCount: 3, SkippedCount: 1, EnrolledCount: 4, ReportedCount: 3,
-		NetworkCount: 1, ReportedNetworkCount: 1, AnsweredNetworkCount: 1, UndetailedCount: 3, UndetailedDependentCount: 2,
+		NetworkCount: 1, ReportedNetworkCount: 1, HasIslands: true,
 	}, evidence)
 }
 
-func TestSilenceAccumulatesAcrossElections(t *testing.T) {
+func TestSilenceCountsFromTheCachesLastReportAcrossElections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := startServer(testRouterList)
+		forwarder := startForwarder(t, connectClient(server, 64501, identity.RoleCache), nil)
+		forwarder.Submit(api.RouterReport{ASN: 64501, Router: "r1"})
 		start := time.Now()
 		client := connectClient(server, testASN, identity.RoleCA)
 		request := GateRequest{Epoch: testPosition.Epoch, Gates: []api.GateQuery{{Probe: testProbe}}, Wait: maxWait}
@@ -81,31 +83,18 @@ func TestSilenceAccumulatesAcrossElections(t *testing.T) {
 			require.Less(t, time.Since(start), 2*testCycle+2*maxWait)
 			request.Sequence++
 			if request.Sequence%4 == 0 {
-				server.Reset(testPosition.Epoch)
+				server.Reset(testPosition.Epoch, nil)
 			}
 			response, err := client.QueryGates(t.Context(), request)
 			require.NoError(t, err)
 			isOpen = response.Evidence[0].HoldoutCount == 0
 			for _, holdout := range response.Evidence[0].Holdouts {
-				assert.WithinDuration(t, start.Add(2*testCycle), holdout.WaitEndsAt, time.Second)
+				if time.Since(start) > testCycle {
+					assert.WithinDuration(t, start.Add(2*testCycle), holdout.WaitEndsAt, time.Second)
+				}
 			}
 		}
 		assert.GreaterOrEqual(t, time.Since(start), 2*testCycle)
-
-		// Another network's gates do not rely on this CA's summary.
-		request.Gates = []api.GateQuery{{Position: testPosition}}
-		request.Wait = 0
-		response, err := connectClient(server, 64502, identity.RoleCA).QueryGates(t.Context(), request)
-		require.NoError(t, err)
-		assert.Equal(t, 1, response.Evidence[0].HoldoutCount)
-
-		// A report ends the silence, and counts from its arrival at the cache.
-		report := packedReport{RouterReport: api.RouterReport{ASN: 64501, Router: "r1"}, Age: testCycle}
-		require.NoError(t, server.addReports(identity.Identity{ASN: 64501}, &cacheRequest{Reports: []packedReport{report}}))
-		response, err = client.QueryGates(t.Context(), request)
-		require.NoError(t, err)
-		require.Len(t, response.Evidence[0].Holdouts, 1)
-		assert.WithinDuration(t, time.Now().Add(testCycle), response.Evidence[0].Holdouts[0].WaitEndsAt, time.Second)
 	})
 }
 
@@ -116,19 +105,20 @@ func TestRoutersOfOneNetworkAreNoMajority(t *testing.T) {
 	aggregator.SetRouterList(routerList, testStart)
 	now := testStart.Add(3 * testCycle)
 	query := api.GateQuery{Probe: testProbe}
-	answers := []api.ProbeAnswer{{Key: testProbe.Key, Wave: testProbe.Wave}}
-	aggregator.AddReport(api.RouterReport{ASN: 64502, Router: "a", Answers: answers}, now)
-	assert.True(t, aggregator.EvaluateGate(testASN, query, 0, now).IsMajoritySilent(), "two of three networks are silent")
-	aggregator.AddReport(api.RouterReport{ASN: 64503, Router: "b", Answers: answers}, now)
-	assert.False(t, aggregator.EvaluateGate(testASN, query, 0, now).IsMajoritySilent())
+	aggregator.SetProbes(testASN, []api.GateQuery{query}, now, now)
+	passed := answerSummary{through: aggregator.probeVersion}
+	aggregator.addSummarizedReport(api.RouterReport{ASN: 64502, Router: "a"}, passed, now)
+	assert.True(t, aggregator.EvaluateGate(testASN, query, now).IsMajoritySilent(), "two of three networks are silent")
+	aggregator.addSummarizedReport(api.RouterReport{ASN: 64503, Router: "b"}, passed, now)
+	assert.False(t, aggregator.EvaluateGate(testASN, query, now).IsMajoritySilent())
 
 	for _, router := range routerList[:4] {
 		aggregator.AddReport(api.RouterReport{ASN: router.ASN, Router: router.Name}, now)
 	}
-	assert.True(t, aggregator.EvaluateGate(testASN, query, 0, now).HasMajorityAnswered())
+	assert.True(t, aggregator.EvaluateGate(testASN, query, now).HasMajorityAnswered())
 	query.Probe.Wave++
 	aggregator.AddReport(api.RouterReport{
 		ASN: 64502, Router: "a", Sequence: 1, Answers: []api.ProbeAnswer{{Key: testProbe.Key, Wave: query.Probe.Wave}},
 	}, now)
-	assert.False(t, aggregator.EvaluateGate(testASN, query, 0, now).HasMajorityAnswered(), "one of three networks has answered")
+	assert.False(t, aggregator.EvaluateGate(testASN, query, now).HasMajorityAnswered(), "one of three networks has answered")
 }

@@ -18,14 +18,17 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
+// maxReportAge is how long a cache keeps a router's last report, which tells a new leader the sessions of a silent router.
+const maxReportAge = 7 * 24 * time.Hour
+
 // ForwarderOptions configures a Forwarder.
 type ForwarderOptions struct {
 	Client *Client
 	Cycle  time.Duration
 	// Push enables the long-poll for probes. Without it, probes arrive every 0.1 cycle.
 	Push bool
-	// OnProbes receives the complete list after each change. Calls do not overlap.
-	OnProbes func([]api.Probe)
+	// OnProbes receives the complete lists after each change, and the number of drain probes in the federation. Calls do not overlap.
+	OnProbes func(lists []api.ProbeList, probeCount int)
 	// OnAwaitedPosition, which may be nil, receives the latest position that an emergency waits for in every view.
 	OnAwaitedPosition func(model.Position)
 	// ListStandardClients, which may be nil, returns the source addresses of the cache's standard RTR sessions.
@@ -45,27 +48,23 @@ type Forwarder struct {
 	reports      map[routerID]*forwardedReport
 	emergencies  emergencyState
 
-	probesMutex sync.Mutex // held during OnProbes
+	probesMutex sync.Mutex // held during OnProbes; precedes reportsMutex
 	known       knownProbes
-	probes      []api.Probe
 
-	// isIndexingRefused means that the leader could not decode the last batch. It belongs to sendReports.
-	isIndexingRefused bool
 	// hasDecodingFailed makes the next request ask for the whole list of probes.
 	hasDecodingFailed atomic.Bool
 }
 
-// knownProbes is one version of the leader's list. It is immutable.
-type knownProbes struct {
-	version               probeVersion
-	drainProbes           []api.Probe
-	acceptsIndexedReports bool
-}
-
 type forwardedReport struct {
+	// report has normalized answers.
 	report     api.RouterReport
+	reporterID uint64
 	receivedAt time.Time
-	sent       bool
+	isSent     bool
+	// through and listed are the summary of the answers against the list of summarizedAt.
+	through      uint64
+	listed       []api.ProbeAnswer
+	summarizedAt *islandList
 }
 
 // NewForwarder returns a forwarder that does nothing until Run is called.
@@ -87,16 +86,20 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 		return
 	}
 	id := routerID{report.ASN, report.Router}
+	entry := &forwardedReport{report: report, reporterID: id.computeReporterID(), receivedAt: time.Now()}
+	entry.report.Answers = normalizeAnswers(slices.Clone(report.Answers))
 	f.reportsMutex.Lock()
 	defer f.reportsMutex.Unlock()
 	previous := f.reports[id]
-	if previous == nil || !hasSameContent(previous.report, report) {
+	if previous == nil || !hasSameContent(previous.report, entry.report) {
 		notify.Send(f.changed)
+	} else {
+		entry.through, entry.listed, entry.summarizedAt = previous.through, previous.listed, previous.summarizedAt
 	}
-	if previous != nil && f.emergencies.isAdvancedBy(&previous.report, &report) {
+	if previous != nil && f.emergencies.isAdvancedBy(&previous.report, &entry.report) {
 		f.pacer.Expedite()
 	}
-	f.reports[id] = &forwardedReport{report: report, receivedAt: time.Now()}
+	f.reports[id] = entry
 }
 
 func hasSameContent(x, y api.RouterReport) bool {
@@ -132,14 +135,13 @@ func (f *Forwarder) repeatExchange(ctx context.Context, exchange func(context.Co
 	}
 }
 
-// computeDebounce returns the interval between exchanges that only an emergency shortens. It grows with the probe count,
-// as the messages do, so the traffic of each cache stays bounded however many keys roll.
+// computeDebounce returns the interval between exchanges that only an emergency shortens. It grows with the
+// cache's probes, so its traffic stays bounded however many keys roll.
 func (f *Forwarder) computeDebounce() time.Duration {
-	f.probesMutex.Lock()
-	defer f.probesMutex.Unlock()
-	count := 1 + len(f.probes)
+	known := f.getKnownProbes()
+	count := 1 + len(known.probes)
 	debounce := min(time.Duration(count)*4*time.Millisecond, f.cycle.PollInterval(), maxPause)
-	if f.known.acceptsIndexedReports { // A probe then adds about a byte to a report, and not 16.
+	if known.hasIslands() { // The size of a report then does not depend on the count.
 		debounce = min(debounce, 100*time.Millisecond+time.Duration(count)*400*time.Microsecond)
 	}
 	return debounce
@@ -148,29 +150,23 @@ func (f *Forwarder) computeDebounce() time.Duration {
 // pollProbes spends the debounce interval at the leader, which can end it for an emergency.
 func (f *Forwarder) pollProbes(ctx context.Context) error {
 	request := cacheRequest{Wait: min(f.options.Cycle, maxWait), Pause: f.computeDebounce()}
-	response, err := f.postRequest(ctx, pathProbes, request, f.getKnownProbes())
-	if err == nil && !response.HasPaused {
-		clock.Sleep(ctx, f.computeDebounce())
-	}
-	return err
+	return f.postRequest(ctx, pathProbes, request, f.getKnownProbes())
 }
 
 // sendReports sends one batch, even an empty one, and then waits until the next is due.
 func (f *Forwarder) sendReports(ctx context.Context) error {
 	request := cacheRequest{HasPush: f.options.Push}
-	known := f.getKnownProbes()
-	if known.acceptsIndexedReports && len(known.drainProbes) > 0 && !f.isIndexingRefused {
-		request.IndexedReports = f.collectBatch(newAnswerIndexer(known.drainProbes).packReport)
+	batch, known := f.collectBatch()
+	if known.hasIslands() {
+		request.SummarizedReports = batch
 	} else {
-		request.Reports = f.collectBatch(packReport)
+		request.Reports = batch
 	}
 	if f.options.ListStandardClients != nil {
 		clients := f.options.ListStandardClients()
 		request.StandardClients = clients[:min(len(clients), maxStandardClientCount)]
 	}
-	response, err := f.postRequest(ctx, pathSubmit, request, known)
-	f.isIndexingRefused = err == nil && len(request.IndexedReports) > 0 && !response.HasIndexedReports
-	if err != nil || f.isIndexingRefused {
+	if err := f.postRequest(ctx, pathSubmit, request, known); err != nil {
 		f.markAllUnsent()
 		return err
 	}
@@ -179,8 +175,11 @@ func (f *Forwarder) sendReports(ctx context.Context) error {
 	return nil
 }
 
-// collectBatch marks unsent reports as sent and returns them. It removes routers that are silent.
-func (f *Forwarder) collectBatch(pack func(api.RouterReport) packedReport) []packedReport {
+// collectBatch marks the unsent reports as sent and returns them, with the probes against which it has summarized them.
+func (f *Forwarder) collectBatch() ([]packedReport, knownProbes) {
+	f.probesMutex.Lock()
+	defer f.probesMutex.Unlock()
+	known := f.known
 	f.reportsMutex.Lock()
 	defer f.reportsMutex.Unlock()
 	select {
@@ -190,28 +189,47 @@ func (f *Forwarder) collectBatch(pack func(api.RouterReport) packedReport) []pac
 	var batch []packedReport
 	byteCount := 0
 	for id, entry := range f.reports {
-		switch {
-		case time.Since(entry.receivedAt) > f.cycle.FreshnessLimit():
+		switch age := time.Since(entry.receivedAt); {
+		case age > maxReportAge:
 			delete(f.reports, id)
-		case entry.sent:
+		case entry.isSent:
 		case byteCount > maxMessageBytes/2:
 			notify.Send(f.changed)
 		default:
-			entry.sent = true
-			packed := pack(entry.report)
-			packed.Age = time.Since(entry.receivedAt)
+			entry.updateSummary(known)
+			entry.isSent = true
+			report := entry.report
+			report.Answers = entry.listed
+			packed := packReport(report)
+			packed.Through, packed.Age = entry.through, age
 			batch = append(batch, packed)
 			byteCount += packed.computeSizeBound()
 		}
 	}
-	return batch
+	return batch, known
+}
+
+// updateSummary reports whether the summary has changed.
+func (r *forwardedReport) updateSummary(known knownProbes) bool {
+	if !known.hasIslands() {
+		r.through, r.listed, r.summarizedAt = 0, r.report.Answers, nil
+		return false
+	}
+	list := known.getIslandList(r.reporterID)
+	if r.summarizedAt == list {
+		return false
+	}
+	through, listed := summarizeAnswers(list.probes, r.report.Answers)
+	hasChanged := through > r.through || !slices.Equal(listed, r.listed)
+	r.through, r.listed, r.summarizedAt = through, listed, list
+	return hasChanged
 }
 
 func (f *Forwarder) markAllUnsent() {
 	f.reportsMutex.Lock()
 	defer f.reportsMutex.Unlock()
 	for _, entry := range f.reports {
-		entry.sent = false
+		entry.isSent = false
 	}
 	notify.Send(f.changed)
 }
@@ -223,44 +241,57 @@ func (f *Forwarder) getKnownProbes() knownProbes {
 }
 
 // postRequest sends a request and applies the probes of its response.
-func (f *Forwarder) postRequest(ctx context.Context, path string, request cacheRequest, known knownProbes) (probeResponse, error) {
-	request.Known = known.version
-	request.AcceptsDifference = !f.hasDecodingFailed.Load()
-	response, err := postWithFailover[probeResponse](ctx, f.options.Client, path, request, request.Wait)
-	if err != nil || response.Version == request.Known {
-		return response, err
+func (f *Forwarder) postRequest(ctx context.Context, path string, request cacheRequest, known knownProbes) error {
+	request.Known, request.AcceptsIslands = known.version, true
+	if !f.hasDecodingFailed.Load() {
+		request.AssignmentDigest = known.assignmentDigest
 	}
-	err = f.applyProbes(response, known)
+	response, err := postWithFailover[probeResponse](ctx, f.options.Client, path, request, request.Wait)
+	if err != nil || response.Version == request.Known && response.Islands == nil {
+		return err
+	}
+	next, err := known.applyResponse(response)
 	f.hasDecodingFailed.Store(err != nil)
-	return response, err
+	if err == nil {
+		f.setProbes(next, response.AwaitedPositions)
+	}
+	return err
 }
 
-func (f *Forwarder) applyProbes(response probeResponse, base knownProbes) error {
-	drainProbes, err := response.decodeProbes(base.drainProbes)
-	if err != nil {
-		return err
-	}
-	probes, err := response.listAllProbes(drainProbes)
-	if err != nil {
-		return err
-	}
+func (f *Forwarder) setProbes(next knownProbes, awaitedPositions []model.Position) {
 	f.probesMutex.Lock()
 	defer f.probesMutex.Unlock()
-	if response.Version.Generation != f.known.version.Generation {
+	previous := f.known
+	if next.version.Generation != previous.version.Generation {
 		f.markAllUnsent() // A new leader has no reports.
-	} else if response.Version.Number <= f.known.version.Number {
-		return nil // A concurrent exchange has delivered a later list.
+	} else if next.version.Number < previous.version.Number {
+		return // A concurrent exchange has delivered a later list.
 	}
-	f.known = knownProbes{response.Version, drainProbes, response.AcceptsIndexedReports}
-	f.setEmergencies(emergencyState{api.NewEmergencyWaves(probes), response.AwaitedPositions})
-	if positions := response.AwaitedPositions; len(positions) > 0 && f.options.OnAwaitedPosition != nil {
-		f.options.OnAwaitedPosition(positions[len(positions)-1])
+	f.known = next
+	f.setEmergencies(emergencyState{api.NewEmergencyWaves(listPlainProbes(next.probes)), awaitedPositions})
+	if len(awaitedPositions) > 0 && f.options.OnAwaitedPosition != nil {
+		f.options.OnAwaitedPosition(awaitedPositions[len(awaitedPositions)-1])
 	}
-	if !slices.Equal(probes, f.probes) {
-		f.probes = probes
-		f.options.OnProbes(slices.Clone(probes))
+	hasChanged := next.assignmentDigest != previous.assignmentDigest || !slices.Equal(next.probes, previous.probes)
+	if hasChanged || next.probeCount != previous.probeCount {
+		f.options.OnProbes(next.listProbeLists(), next.probeCount)
 	}
-	return nil
+	if hasChanged {
+		f.markOutdatedSummaries(next)
+	}
+}
+
+// markOutdatedSummaries queues each report that answers a probe of known which its summary does not cover,
+// because the probe has a new number or has reached the router through another cache.
+func (f *Forwarder) markOutdatedSummaries(known knownProbes) {
+	f.reportsMutex.Lock()
+	defer f.reportsMutex.Unlock()
+	for _, entry := range f.reports {
+		if entry.updateSummary(known) {
+			entry.isSent = false
+			notify.Send(f.changed)
+		}
+	}
 }
 
 // setEmergencies expedites the queued reports too: a router may have learnt of an emergency from another cache.

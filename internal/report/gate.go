@@ -1,37 +1,23 @@
 package report
 
 import (
+	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// verdict is what one router's report means for one gate. Values from verdictNoReport on hold it.
-type verdict int
+// unregisteredNumber is that of a probe which no watermark covers.
+const unregisteredNumber = math.MaxUint64
 
-const (
-	verdictPassed verdict = iota
-	verdictNotQuiescent
-	verdictSkippedSilent
-	verdictSkippedStale
-	verdictNoReport
-	verdictOlderView
-	verdictNewerEpoch
-	verdictDegraded
-	verdictNoAnswer
-	verdictDependent
-)
-
-// requester is the network whose gates are evaluated, with its parameters.
+// requester is the network whose gates are evaluated.
 type requester struct {
-	asn            uint32
-	silenceTimeout time.Duration
+	asn uint32
 	// furtherASNs is the result of Server.ListASNs.
 	furtherASNs []uint32
-	// silentSince is what the requester knows from earlier leaders of routers that have not reported to this one.
-	silentSince map[*routerRecord]time.Time
 }
 
 func (q requester) holdsASN(asn uint32) bool {
@@ -47,164 +33,196 @@ func (q requester) holdsAnyASN(sortedASNs []uint32) bool {
 	return len(sortedASNs) > 0 && (isListed(q.asn) || slices.ContainsFunc(q.furtherASNs, isListed))
 }
 
-func (q requester) getSilenceStart(record *routerRecord) time.Time {
-	if !record.reported {
-		if since, found := q.silentSince[record]; found {
-			return since
+// gateEvaluation collects the evidence of one gate from a snapshot.
+type gateEvaluation struct {
+	*snapshot
+	caller requester
+	query  api.GateQuery
+	// number is that of query.Probe.
+	number uint64
+	// nameLimit bounds each list of routers in the evidence.
+	nameLimit int
+	evidence  api.GateEvidence
+}
+
+// EvaluateGate returns the evidence for a gate of network asn.
+func (a *Aggregator) EvaluateGate(asn uint32, query api.GateQuery, now time.Time) api.GateEvidence {
+	return a.collectEvidence(requester{asn: asn}, query, maxNamedHoldouts, now)
+}
+
+// collectEvidence leaves out the disconnected external routers, which are the same for every gate.
+func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, nameLimit int, now time.Time) api.GateEvidence {
+	e := gateEvaluation{snapshot: a.refreshSnapshot(now), caller: caller, query: query, number: unregisteredNumber, nameLimit: nameLimit}
+	e.evidence = api.GateEvidence{
+		HasIslands: true, Quiescent: query.Probe.PreviousWave != 0,
+		IsFederationReporting: query.Router != "" && e.isFederationReporting(),
+	}
+	var covered scope
+	if registered := a.findProbe(caller.asn, query); registered != nil {
+		covered, e.number = registered.scope, registered.number
+	} else {
+		covered = e.resolveScope(routerID{caller.asn, query.Router}, nil)
+	}
+	for _, index := range e.appendIndexes(make([]*routerIndex, 0, 4), covered) {
+		e.addIndex(index)
+	}
+	e.evidence.Quiescent = e.evidence.Quiescent && e.evidence.HoldoutCount == 0
+	return e.evidence
+}
+
+func (s *snapshot) isFederationReporting() bool {
+	return !s.indexMembers(s.federation).counts.IsMajoritySilent()
+}
+
+// appendIndexes appends the routers that the gate covers, and adds to the evidence those that make their extent unknown.
+func (e *gateEvaluation) appendIndexes(indexes []*routerIndex, covered scope) []*routerIndex {
+	if covered.signer.name == "" || e.isWarmingUp {
+		for _, id := range e.nonReporting {
+			if !e.isExempt(id.computeReporterID()) {
+				e.evidence.NonReportingCount++
+			}
+		}
+		return append(indexes, e.indexMembers(e.federation))
+	}
+	awaitsSilent := e.query.Silent == api.SilentAwaited
+	for _, owner := range e.listIslands(covered) {
+		indexes = append(indexes, e.indexMembers(owner))
+		if awaitsSilent {
+			indexes = append(indexes, e.indexDormant(owner))
+		}
+		e.addRouters(&e.evidence.NonReporting, &e.evidence.NonReportingCount, owner.hiding, e.describeHidingRouter)
+	}
+	if reporterID := covered.signer.computeReporterID(); e.nonReportingIDs[reporterID] && !e.isExempt(reporterID) {
+		e.evidence.NonReportingCount++
+	}
+	isStage := e.query.Probe.Wave == 0 && !e.query.FreshOnly
+	if signer := e.findEnrolledVertex(covered.signer); signer != nil && signer.role != roleMember && (isStage || !e.hasStopped(signer)) {
+		indexes = append(indexes, e.indexSigner(signer, !awaitsSilent))
+		if signer.isOverdue && !signer.isExempt {
+			e.addRouters(&e.evidence.NonReporting, &e.evidence.NonReportingCount, []*vertex{signer}, e.describeHidingRouter)
 		}
 	}
-	return record.lastReportAt
+	return indexes
 }
 
-// computeSkipDelay returns the silence after which a gate skips a router.
-func (q requester) computeSkipDelay(query api.GateQuery, cycle model.Cycle) time.Duration {
-	if query.FreshOnly {
-		// The view of a router that has been cut off for two cycles is stale, whatever its BGP timers.
-		return cycle.FreshnessLimit()
+// addRouters counts routers, and describes those for which named has capacity.
+func (e *gateEvaluation) addRouters(named *[]api.Holdout, count *int, routers []*vertex, describe func(*vertex) api.Holdout) {
+	*count += len(routers)
+	for _, v := range routers[:min(len(routers), e.nameLimit-len(*named))] {
+		*named = append(*named, describe(v))
 	}
-	return max(q.silenceTimeout, cycle.FreshnessLimit())
 }
 
-// EvaluateGate returns the evidence for a gate of network asn. It skips a router that has been
-// silent for two cycles and for longer than silenceTimeout.
-func (a *Aggregator) EvaluateGate(asn uint32, query api.GateQuery, silenceTimeout time.Duration, now time.Time) api.GateEvidence {
-	return a.collectEvidence(requester{asn: asn, silenceTimeout: silenceTimeout}, query, a.listAllDisconnected(now), now)
-}
-
-// collectEvidence takes the result of listAllDisconnected, which is the same for every gate.
-func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, disconnected []api.Holdout, now time.Time) api.GateEvidence {
-	evidence := api.GateEvidence{
-		Quiescent: query.Probe.PreviousWave != 0, EnrolledCount: len(a.required), NonReportingCount: len(a.nonReporting),
-	}
-	silentBefore := now.Add(-caller.computeSkipDelay(query, a.cycle))
-	column := a.answers.getColumn(query.Probe)
-	var previous struct{ routerCount, reportedCount, answeredCount int } // The totals of the networks before record's.
-	for index, record := range a.required {
-		answer := column.getAnswer(record, query.Probe)
-		result := record.evaluateGate(caller, query, answer, silentBefore)
-		describe := func() api.Holdout { return a.describeRouter(record, result, caller, query, now) }
-		switch result {
-		case verdictPassed:
-		case verdictSkippedSilent, verdictSkippedStale:
-			addNamed(&evidence.Skipped, &evidence.SkippedCount, describe)
-		case verdictNotQuiescent:
-			evidence.Quiescent = false
-		default:
-			evidence.Quiescent = false
-			addNamed(&evidence.Holdouts, &evidence.HoldoutCount, describe)
+func (e *gateEvaluation) addIndex(index *routerIndex) {
+	evidence := &e.evidence
+	evidence.EnrolledCount += index.counts.EnrolledCount
+	evidence.ReportedCount += index.counts.ReportedCount
+	evidence.NetworkCount += index.counts.NetworkCount
+	evidence.ReportedNetworkCount += index.counts.ReportedNetworkCount
+	for _, group := range index.groups {
+		previousCount := evidence.HoldoutCount
+		if e.query.Probe.Wave == 0 {
+			e.addViews(group)
+		} else {
+			e.addAnswers(group)
 		}
-		if record.reported && result != verdictSkippedSilent {
-			evidence.ReportedCount++
-		}
-		record.addProtection(&evidence, query)
-		switch {
-		case query.Probe.Wave == 0 && record.reported && record.evaluateView(caller, query.Position) == verdictPassed:
-			evidence.ConfirmedCount++
-		case query.Probe.Wave != 0 && result != verdictSkippedSilent:
-			record.addDrainState(&evidence, caller, query.Probe, answer, result)
-		}
-		if count := index + 1; count == len(a.required) || a.required[count].id.asn != record.id.asn {
-			evidence.AddNetwork(count-previous.routerCount, evidence.ReportedCount-previous.reportedCount,
-				evidence.AnsweredCount-previous.answeredCount)
-			previous.routerCount, previous.reportedCount, previous.answeredCount = count, evidence.ReportedCount, evidence.AnsweredCount
+		if count := evidence.HoldoutCount - previousCount; count > 0 && group.presence != presenceReporting {
+			evidence.SilentCount += count
+			evidence.SilentWait = max(evidence.SilentWait, group.lastReportAt.Add(e.cycle.FreshnessLimit()).Sub(e.now))
 		}
 	}
-	if query.Signer != "" {
-		a.addAwaitedRouters(&evidence, caller, query, now)
-	}
-	for _, router := range disconnected {
-		addNamed(&evidence.Disconnected, &evidence.DisconnectedCount, func() api.Holdout { return router })
-	}
-	return evidence
-}
-
-// addProtection uses the last report of a silent router too, since that router is the one that may need the fallback.
-func (r *routerRecord) addProtection(evidence *api.GateEvidence, query api.GateQuery) {
-	details := r.report.Details
-	if details != nil {
-		evidence.DetailedCount++
-	}
-	if details != nil && details.NoFallback == "" {
-		evidence.ProtectedCount++
-	} else if isStage := query.Probe.Wave == 0 && !query.FreshOnly; isStage && len(evidence.Unprotected) < maxNamedHoldouts {
-		evidence.Unprotected = append(evidence.Unprotected, r.describeUnprotected())
-	}
-}
-
-func (r *routerRecord) addDrainState(evidence *api.GateEvidence, caller requester, probe api.Probe, answer answerValue, result verdict) {
-	if answer.isPresent {
-		evidence.AnsweredCount++
-		evidence.DependentCount += min(int(answer.routeCount), 1)
-		evidence.RouteCount += int(answer.routeCount)
-	}
-	if r.reported && r.report.Details == nil {
-		evidence.UndetailedCount++
-		evidence.UndetailedDependentCount += min(int(answer.routeCount), 1)
-	}
-	if holdout, isStalled := r.describeStalledPeer(probe.Key); isStalled {
-		addNamed(&evidence.Stalled, &evidence.StalledCount, func() api.Holdout { return holdout })
-	}
-	switch details := r.report.Details; {
-	case result < verdictNoReport:
-	case details == nil:
-		evidence.HoldTime = max(evidence.HoldTime, caller.silenceTimeout)
-	default:
-		evidence.HoldTime = max(evidence.HoldTime, details.HoldTime)
-		evidence.SentCount += details.SentCount
-	}
-}
-
-// isGateOpen reports whether a CA can act on the gate's evidence. The search starts at *cursor and leaves
-// it at the holdout, so checking a gate after every report costs one pass over the routers in total.
-func (a *Aggregator) isGateOpen(caller requester, query api.GateQuery, now time.Time, cursor *int) bool {
-	silentBefore := now.Add(-caller.computeSkipDelay(query, a.cycle))
-	column := a.answers.getColumn(query.Probe)
-	for range a.required {
-		*cursor %= len(a.required)
-		record := a.required[*cursor]
-		if record.evaluateGate(caller, query, column.getAnswer(record, query.Probe), silentBefore) >= verdictNoReport {
-			return false
+	if e.query.Probe.Wave != 0 {
+		unansweredCount, _ := slices.BinarySearch(index.networkWatermarks, e.number)
+		evidence.AnsweredNetworkCount += len(index.networkWatermarks) - unansweredCount
+		for _, routers := range [][]*vertex{index.stalled[e.query.Probe.Key], index.saturated} {
+			e.addRouters(&evidence.Stalled, &evidence.StalledCount, routers, e.describeStalledPeer)
 		}
-		*cursor++
 	}
-	return query.Probe.Emergency || query.FreshOnly || !a.collectEvidence(caller, query, nil, now).IsMajoritySilent()
 }
 
-func (r *routerRecord) evaluateGate(caller requester, query api.GateQuery, answer answerValue, silentBefore time.Time) verdict {
+func (e *gateEvaluation) isSkipped(key groupKey) bool {
 	switch {
-	case caller.getSilenceStart(r).Before(silentBefore):
-		return verdictSkippedSilent
-	case !r.reported:
-		return verdictNoReport
-	case query.Probe.Wave != 0:
-		return evaluateAnswer(answer)
-	case query.FreshOnly && !r.report.Fresh:
-		return verdictSkippedStale
+	case key.presence == presenceExempt:
+		return true
+	case e.query.Silent == api.SilentAwaited:
+		return false
+	case key.presence == presenceSilent && e.query.Silent == api.SilentSkipped:
+		return true
 	}
-	return r.evaluateView(caller, query.Position)
+	return key.presence == presenceAbsent || e.query.FreshOnly && key.isStale
 }
 
-func (r *routerRecord) evaluateView(caller requester, position model.Position) verdict {
-	switch {
-	case r.report.Position.Compare(position) < 0:
-		return verdictOlderView
-	case r.report.Position.Epoch != position.Epoch:
-		// A later epoch may have lost the publication.
-		return verdictNewerEpoch
-	case caller.holdsAnyASN(r.report.DegradedASNs):
-		return verdictDegraded
+// selectList returns where the evidence has those routers of group that have not passed the gate.
+func (e *gateEvaluation) selectList(group *routerGroup) (named *[]api.Holdout, count *int) {
+	if e.isSkipped(group.groupKey) {
+		return &e.evidence.Skipped, &e.evidence.SkippedCount
 	}
-	return verdictPassed
+	return &e.evidence.Holdouts, &e.evidence.HoldoutCount
 }
 
-func evaluateAnswer(answer answerValue) verdict {
-	switch {
-	case !answer.isPresent:
-		return verdictNoAnswer
-	case answer.routeCount != 0:
-		return verdictDependent
-	case !answer.isQuiescent:
-		return verdictNotQuiescent
+// addViews does not accept a later epoch, which may have lost the publication.
+func (e *gateEvaluation) addViews(group *routerGroup) {
+	routers := group.byPosition
+	countBefore := func(position model.Position) int {
+		return sort.Search(len(routers), func(index int) bool { return routers[index].report.Position.Compare(position) >= 0 })
 	}
-	return verdictPassed
+	start := countBefore(e.query.Position)
+	end := max(start, countBefore(model.Position{Epoch: e.query.Position.Epoch + 1}))
+	if !routers[0].hasReported || e.caller.holdsAnyASN(routers[0].report.DegradedASNs) {
+		end = start
+	}
+	named, count := e.selectList(group)
+	e.addRouters(named, count, routers[:start], e.describeRouter)
+	e.addRouters(named, count, routers[end:], e.describeRouter)
+	if group.presence != presenceExempt {
+		e.evidence.ConfirmedCount += end - start
+	}
+}
+
+// addAnswers takes time in proportion to the answers that the reports list for the probe.
+func (e *gateEvaluation) addAnswers(group *routerGroup) {
+	index, probe := group.indexAnswers(), e.query.Probe
+	routers := index.byWatermark
+	behindCount := sort.Search(len(routers), func(position int) bool { return routers[position].summary.through >= e.number })
+	named, count := e.selectList(group)
+	unansweredCount, totals := behindCount, index.totals[behindCount]
+	var dependentCount, routeCount int
+	isQuiescent := true
+	for _, listed := range index.listed[getProbeID(probe)] {
+		v, answer := listed.router, listed.answer
+		if v.summary.through < e.number {
+			unansweredCount--
+			totals.sentCount -= v.getDetails().SentCount
+		}
+		if answer.RouteCount == 0 {
+			isQuiescent = isQuiescent && answer.Quiescent
+			continue
+		}
+		totals = outputTotals{totals.sentCount + v.getDetails().SentCount, max(totals.holdTime, v.getDetails().HoldTime)}
+		if answer.RouteCount == unansweredRouteCount {
+			unansweredCount++
+		} else {
+			dependentCount++
+			routeCount += answer.RouteCount
+		}
+		if len(*named) < e.nameLimit {
+			*named = append(*named, e.describeRouter(v))
+		}
+	}
+	for position := 0; position < behindCount && len(*named) < e.nameLimit; position++ {
+		if _, isListed := findAnswer(routers[position].report.Answers, probe); !isListed {
+			*named = append(*named, e.describeRouter(routers[position]))
+		}
+	}
+	*count += unansweredCount + dependentCount
+	if evidence := &e.evidence; !e.isSkipped(group.groupKey) {
+		evidence.AnsweredCount += len(routers) - unansweredCount
+		evidence.DependentCount += dependentCount
+		evidence.RouteCount += routeCount
+		evidence.Quiescent = evidence.Quiescent && isQuiescent
+		if unansweredCount+dependentCount > 0 {
+			evidence.SentCount += totals.sentCount
+			evidence.HoldTime = max(evidence.HoldTime, totals.holdTime)
+		}
+	}
 }

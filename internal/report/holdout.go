@@ -27,6 +27,7 @@ var nextSteps = map[string]string{
 	api.CauseDependent:    `if the count does not fall, check "peer list" for a peer that is down or does not re-sign`,
 	api.CauseSlowSession:  "if the count does not fall, check that peer and its link",
 	api.CauseStalledPeer:  "make that peer re-advertise its routes",
+	api.CauseForeignPeer:  "none: the gate waits two cycles for the routers that it cannot see",
 	api.CauseNoRTRSession: "restart the router's RTR session to a cache's tcp_listen",
 }
 
@@ -34,36 +35,38 @@ func newHoldout(id routerID, cause, reason string) api.Holdout {
 	return api.Holdout{ASN: id.asn, Router: id.name, Cause: cause, Reason: reason, NextStep: nextSteps[cause]}
 }
 
-// addNamed counts a router, and describes it only if named has capacity.
-func addNamed(named *[]api.Holdout, count *int, describe func() api.Holdout) {
-	*count++
-	if len(*named) < maxNamedHoldouts {
-		*named = append(*named, describe())
-	}
-}
-
 func (a *Aggregator) isHeartbeatOverdue(silence time.Duration) bool {
 	return silence > missedHeartbeatCount*a.cycle.PollInterval()
 }
 
-// describeRouter explains why a router holds a gate or is skipped by it.
-func (a *Aggregator) describeRouter(record *routerRecord, result verdict, caller requester, query api.GateQuery,
-	now time.Time,
-) api.Holdout {
+// describeRouter explains why a router holds the gate or is skipped by it.
+func (e *gateEvaluation) describeRouter(v *vertex) api.Holdout {
 	var holdout api.Holdout
-	if silentSince := caller.getSilenceStart(record); !record.reported || a.isHeartbeatOverdue(now.Sub(silentSince)) {
-		holdout = a.describeSilence(record, now.Sub(silentSince), now)
-		if result != verdictSkippedSilent && result != verdictSkippedStale {
-			holdout.WaitEndsAt = silentSince.Add(caller.computeSkipDelay(query, a.cycle))
+	answer := v.getAnswer(e.query.Probe, e.number)
+	switch current := e.getPresence(v); {
+	case current == presenceExempt:
+		holdout = newHoldout(v.record.id, api.CauseExempt, "the federation has exempted it from the gates")
+	case !v.hasReported || current != presenceReporting:
+		holdout = e.describeSilence(v.record, e.now.Sub(v.lastReportAt), e.now)
+		if e.query.Silent != api.SilentAwaited && !e.isSkipped(groupKey{presence: current, isStale: v.hasReported && !v.report.Fresh}) {
+			holdout.WaitEndsAt = v.lastReportAt.Add(e.cycle.FreshnessLimit())
 		}
-	} else {
-		cause, reason := record.describeReport(result, query)
-		holdout = newHoldout(record.id, cause, reason)
+	default:
+		cause, reason := v.describeReport(e.query, answer)
+		holdout = newHoldout(v.record.id, cause, reason)
 	}
-	if result == verdictDependent {
-		holdout.RouteCount = int(record.findAnswer(query.Probe).routeCount)
+	if e.query.Probe.Wave != 0 {
+		holdout.RouteCount = max(answer.RouteCount, 0)
 	}
 	return holdout
+}
+
+// describeHidingRouter explains why the extent of a router's island is unknown.
+func (e *gateEvaluation) describeHidingRouter(v *vertex) api.Holdout {
+	if v.hasForeignPeer {
+		return newHoldout(v.record.id, api.CauseForeignPeer, "has or recently had a BGPsec peer that does not report")
+	}
+	return e.describeSilence(v.record, e.now.Sub(v.lastReportAt), e.now)
 }
 
 func (a *Aggregator) describeSilence(record *routerRecord, silence time.Duration, now time.Time) api.Holdout {
@@ -77,58 +80,38 @@ func (a *Aggregator) describeSilence(record *routerRecord, silence time.Duration
 	return newHoldout(record.id, api.CauseSilent, reason+"its cache is connected, so the router is down, paused or cut off from it")
 }
 
-func (r *routerRecord) describeReport(result verdict, query api.GateQuery) (cause, reason string) {
+func (s *routerState) describeReport(query api.GateQuery, answer api.ProbeAnswer) (cause, reason string) {
+	position, details, isDrain := s.report.Position, s.getDetails(), query.Probe.Wave != 0
 	positions := fmt.Sprintf("view is at epoch %d serial %d, expected epoch %d serial %d",
-		r.report.Position.Epoch, r.report.Position.Serial, query.Position.Epoch, query.Position.Serial)
-	details := r.getDetails()
+		position.Epoch, position.Serial, query.Position.Epoch, query.Position.Serial)
 	backlog := fmt.Sprintf("%d routes are queued for peer %s", details.QueuedCount, details.SlowestPeer)
 	switch {
-	case result == verdictDependent && details.QueuedCount > 0:
-		return api.CauseDependent, fmt.Sprintf("%d routes depend on the old key, and %s", r.findAnswer(query.Probe).routeCount, backlog)
-	case result == verdictDependent:
-		return api.CauseDependent, fmt.Sprintf("%d routes depend on the old key", r.findAnswer(query.Probe).routeCount)
-	case r.report.Position == model.Position{}:
+	case isDrain && answer.RouteCount > 0 && details.QueuedCount > 0:
+		return api.CauseDependent, fmt.Sprintf("%d routes depend on the old key, and %s", answer.RouteCount, backlog)
+	case isDrain && answer.RouteCount > 0:
+		return api.CauseDependent, fmt.Sprintf("%d routes depend on the old key", answer.RouteCount)
+	case position == model.Position{}:
 		return api.CauseNoView, "has no view"
-	case !r.report.Fresh:
+	case !s.report.Fresh:
 		return api.CauseStaleView, "view is stale"
-	case result == verdictNoAnswer && details.QueuedCount > 0:
+	case isDrain && details.QueuedCount > 0:
 		return api.CauseSlowSession, backlog
-	case result == verdictNoAnswer:
+	case isDrain:
 		return api.CauseNoAnswer, "has not answered the probe: it is on its way through the caches, or BGP sessions are still draining"
-	case result == verdictDegraded:
-		return api.CauseDegraded, "view holds an outdated copy of this publication point"
-	case result == verdictNewerEpoch:
+	case position.Compare(query.Position) < 0:
+		return api.CauseOlderView, positions
+	case position.Epoch != query.Position.Epoch:
 		return api.CauseNewerEpoch, positions
 	default:
-		return api.CauseOlderView, positions
+		return api.CauseDegraded, "view holds an outdated copy of this publication point"
 	}
 }
 
-// describeUnprotected explains why the router is not known to keep its routes in an unsigned fallback.
-func (r *routerRecord) describeUnprotected() api.Holdout {
-	switch details := r.report.Details; {
-	case !r.reported:
-		return newHoldout(r.id, api.CauseNoDetails, "has not reported whether it accepts unsigned routes")
-	case details == nil:
-		return newHoldout(r.id, api.CauseNoDetails, "has not said whether it accepts unsigned routes: it or its cache is of release 0.2")
-	case details.NoFallback == api.CausePeerWithoutFallback:
-		return newHoldout(r.id, details.NoFallback, "peer "+details.NoFallbackPeer+" offers neither the fallback nor graceful restart")
-	default:
-		return newHoldout(r.id, api.CauseRejectsUnsigned, "rejects unsigned routes on the session with "+details.NoFallbackPeer)
-	}
-}
-
-// describeStalledPeer reports whether the router takes routes under key unsigned because a peer does not re-sign.
-func (r *routerRecord) describeStalledPeer(key model.KeyID) (holdout api.Holdout, isStalled bool) {
-	stalledPeers := r.getDetails().StalledPeers
-	for _, stalled := range stalledPeers {
-		if stalled.Key == key {
-			reason := "peer " + stalled.Peer + " has not re-signed, so its routes are carried unsigned"
-			return newHoldout(r.id, api.CauseStalledPeer, reason), true
+func (e *gateEvaluation) describeStalledPeer(v *vertex) api.Holdout {
+	for _, stalled := range v.getDetails().StalledPeers {
+		if stalled.Key == e.query.Probe.Key {
+			return newHoldout(v.record.id, api.CauseStalledPeer, "peer "+stalled.Peer+" has not re-signed its routes")
 		}
 	}
-	if len(stalledPeers) == api.MaxStalledPeerCount {
-		return newHoldout(r.id, api.CauseStalledPeer, "its peers have not re-signed under more keys than it can list"), true
-	}
-	return holdout, false
+	return newHoldout(v.record.id, api.CauseStalledPeer, "its peers have not re-signed under more keys than it can list")
 }

@@ -55,7 +55,7 @@ func TestChangesDoNotWaitForARequest(t *testing.T) {
 		go func() {
 			server.Suspend()
 			server.SetRouterList(testRouterList)
-			server.Reset(7)
+			server.Reset(7, nil)
 			close(finished)
 		}()
 		select {

@@ -44,11 +44,16 @@ func (s *Server) runLocked(run func()) {
 
 // useAggregator calls use under the mutex, unless the server is suspended.
 func (s *Server) useAggregator(use func(now time.Time)) error {
+	return s.runWithoutRequest(func(time.Time) { use(s.clock.advanceTime(s.cycle)) })
+}
+
+// runWithoutRequest is useAggregator for work that does not show that reports can reach the server.
+func (s *Server) runWithoutRequest(use func(now time.Time)) error {
 	err := errSuspended
 	s.runLocked(func() {
 		if s.aggregator != nil {
 			err = nil
-			use(s.clock.advanceTime(s.cycle))
+			use(s.clock.getTime(s.cycle))
 		}
 	})
 	return err

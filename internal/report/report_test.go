@@ -2,8 +2,6 @@ package report
 
 import (
 	"bytes"
-	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -59,7 +57,7 @@ func TestGateVerdicts(t *testing.T) {
 		aggregator.SetRouterList(testRouterList, testStart)
 		test.report.ASN, test.report.Router = 64501, "r1"
 		aggregator.AddReport(test.report, testStart)
-		actual := aggregator.EvaluateGate(testASN, test.query, 0, testStart)
+		actual := aggregator.EvaluateGate(testASN, test.query, testStart)
 		if (actual.HoldoutCount == 0) != test.open || len(actual.Holdouts) != actual.HoldoutCount || actual.Quiescent != test.quiescent ||
 			actual.NonReportingCount != 1 {
 			t.Errorf("%s: evidence is %+v, expected open=%t and quiescent=%t", name, actual, test.open, test.quiescent)
@@ -67,19 +65,31 @@ func TestGateVerdicts(t *testing.T) {
 	}
 }
 
-func TestSilentRouterIsSkippedAfterBothTimeouts(t *testing.T) {
-	for silenceTimeout, expected := range map[time.Duration]time.Duration{time.Minute: 2 * testCycle, time.Hour: time.Hour} {
-		aggregator := NewAggregator(testCycle)
-		aggregator.SetRouterList(testRouterList, testStart)
-		for _, elapsed := range []time.Duration{0, expected, expected + time.Second} {
-			now := testStart.Add(elapsed)
-			aggregator.AddReport(api.RouterReport{ASN: 64501, Router: "r1", Sequence: 1}, now) // A repeated report does not end a silence.
-			if actual := aggregator.EvaluateGate(testASN, api.GateQuery{Probe: testProbe}, silenceTimeout,
-				now); (actual.SkippedCount == 1) != (elapsed > expected) {
-				t.Errorf("after %s with a timeout of %s the evidence is %+v", elapsed, silenceTimeout, actual)
-			}
+func TestSilentRouterIsSkippedAfterTwoCycles(t *testing.T) {
+	aggregator := NewAggregator(testCycle)
+	aggregator.SetRouterList(testRouterList, testStart)
+	for _, elapsed := range []time.Duration{0, 2 * testCycle, 2*testCycle + time.Second} {
+		now := testStart.Add(elapsed)
+		aggregator.AddReport(api.RouterReport{ASN: 64501, Router: "r1", Sequence: 1}, now) // A repeated report does not end a silence.
+		actual := aggregator.EvaluateGate(testASN, api.GateQuery{Probe: testProbe}, now)
+		if (actual.SkippedCount == 1) != (elapsed > 2*testCycle) {
+			t.Errorf("after %s the evidence is %+v", elapsed, actual)
 		}
 	}
+}
+
+func joinProbeLists(lists []api.ProbeList) (probes []api.Probe) {
+	for _, list := range lists {
+		probes = append(probes, list.Probes...)
+	}
+	return probes
+}
+
+func buildDrainGates(count int) (gates []api.GateQuery) {
+	for index := range uint64(count) {
+		gates = append(gates, api.GateQuery{Probe: api.Probe{Key: testProbe.Key, Wave: 1 + index}})
+	}
+	return gates
 }
 
 func TestDelayedReportDoesNotLockOutTheLiveIncarnation(t *testing.T) {
@@ -93,12 +103,12 @@ func TestDelayedReportDoesNotLockOutTheLiveIncarnation(t *testing.T) {
 
 func TestProbesAreBoundedAndExpire(t *testing.T) {
 	aggregator := NewAggregator(testCycle)
-	aggregator.SetProbes(testASN, make([]api.Probe, MaxProbeCount), testStart)
-	aggregator.SetProbes(64501, make([]api.Probe, 1), testStart.Add(time.Hour))
-	before := len(aggregator.ListProbes())
+	aggregator.SetProbes(testASN, buildDrainGates(MaxProbeCount), testStart, testStart)
+	aggregator.SetProbes(64501, buildDrainGates(1), testStart, testStart.Add(time.Hour))
+	before := len(aggregator.listAddressedProbes())
 	aggregator.ExpireProbes(testStart.Add(time.Second))
-	if before != maxProbesPerNetwork+1 || len(aggregator.ListProbes()) != 1 {
-		t.Errorf("%d probes were active, then %d, expected %d and 1", before, len(aggregator.ListProbes()), maxProbesPerNetwork+1)
+	if before != maxProbesPerNetwork+1 || len(aggregator.listAddressedProbes()) != 1 {
+		t.Errorf("%d probes were active, then %d, expected %d and 1", before, len(aggregator.listAddressedProbes()), maxProbesPerNetwork+1)
 	}
 }
 
@@ -122,7 +132,7 @@ func connectClient(server *Server, asn uint32, role identity.Role) *Client {
 func startServer(routerList []api.EnrolledRouter) *Server {
 	server := NewServer(testCycle)
 	server.SetRouterList(routerList)
-	server.Reset(testPosition.Epoch)
+	server.Reset(testPosition.Epoch, nil)
 	return server
 }
 
@@ -150,7 +160,8 @@ func TestWaveAndLeaderChangeLatency(t *testing.T) {
 			var sequence uint64
 			forwarder = NewForwarder(ForwarderOptions{
 				Client: connectClient(server, 64501, identity.RoleCache), Cycle: testCycle, Push: push,
-				OnProbes: func(probes []api.Probe) {
+				OnProbes: func(lists []api.ProbeList, _ int) {
+					probes := joinProbeLists(lists)
 					for _, probe := range probes {
 						sequence++
 						answers := []api.ProbeAnswer{{Key: probe.Key, Wave: probe.Wave}}
@@ -167,7 +178,7 @@ func TestWaveAndLeaderChangeLatency(t *testing.T) {
 				t.Errorf("with push=%t a wave took %s, expected at most %s", push, elapsed, limit)
 			}
 			server.Suspend()
-			server.Reset(testPosition.Epoch)
+			server.Reset(testPosition.Epoch, nil)
 			if elapsed := waitForOpenGate(t, server, api.GateQuery{Position: testPosition}); elapsed > limit {
 				t.Errorf("with push=%t a new leader had the reports after %s, expected at most %s", push, elapsed, limit)
 			}
@@ -212,44 +223,28 @@ func TestMemberCannotActForAnother(t *testing.T) {
 }
 
 func FuzzPackedRecords(f *testing.F) {
-	f.Add(packProbes([]api.Probe{testProbe, testProbe}))
+	f.Add(appendAddressedProbe(nil, addressedProbe{testProbe, 1, 2}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if probes, err := unpackProbes(data); err == nil && !bytes.Equal(packProbes(probes), data) {
-			t.Error("probes changed in a round trip")
+		if probes, err := unpackRecords("probes", data, addressedProbeSize, unpackAddressedProbe); err == nil {
+			var packed []byte
+			for _, probe := range probes {
+				packed = appendAddressedProbe(packed, probe)
+			}
+			if !bytes.Equal(packed, data) {
+				t.Error("probes changed in a round trip")
+			}
 		}
 		if report, err := unpackReport(packedReport{PackedAnswers: data}); err == nil &&
 			!bytes.Equal(packReport(report).PackedAnswers, data) {
 			t.Error("answers changed in a round trip")
 		}
+		for _, response := range []probeResponse{
+			{Islands: &islandProbes{PackedAssignment: data}}, {Islands: &islandProbes{PackedProbes: data, IsDifference: len(data)%2 == 0}},
+			{federationProbes: federationProbes{PackedProbes: data}},
+		} {
+			if known, err := (knownProbes{}).applyResponse(response); err == nil {
+				known.listProbeLists()
+			}
+		}
 	})
-}
-
-// BenchmarkReportRound measures the leader's work for one report from each of 595 routers.
-func BenchmarkReportRound(b *testing.B) {
-	for _, probeCount := range []int{0, 50, 595} {
-		b.Run(fmt.Sprint("probes=", probeCount), func(b *testing.B) {
-			var routerList []api.EnrolledRouter
-			var bodies [][]byte
-			message := api.RouterReport{ASN: testASN, Position: testPosition}
-			for wave := range probeCount {
-				message.Answers = append(message.Answers, api.ProbeAnswer{Key: testProbe.Key, Wave: 1<<63 + uint64(wave)})
-			}
-			for index := range 595 {
-				message.Router = fmt.Sprint("r", index)
-				body, _ := json.Marshal(cacheRequest{Reports: []packedReport{packReport(message)}})
-				routerList = append(routerList, api.EnrolledRouter{ASN: testASN, Name: message.Router, Reporting: true})
-				bodies = append(bodies, body)
-			}
-			for b.Loop() {
-				server := startServer(routerList)
-				for _, body := range bodies {
-					request := httptest.NewRequestWithContext(b.Context(), http.MethodPost, pathSubmit, bytes.NewReader(body))
-					server.Serve(httptest.NewRecorder(), request, identity.Identity{Role: identity.RoleCache})
-				}
-			}
-			unpacked, _ := json.Marshal(message)
-			b.ReportMetric(float64(len(bodies[0])), "bytes/report")
-			b.ReportMetric(float64(len(unpacked)), "unpacked-bytes/report")
-		})
-	}
 }

@@ -3,11 +3,13 @@ package report
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,93 +22,84 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-func drawProbes(random *rand.Rand) (probes []api.Probe) {
-	for range random.IntN(12) {
-		probes = append(probes, api.Probe{
-			Key: model.KeyID{ASN: testASN + random.Uint32N(2)}, Wave: 1 + random.Uint64N(8), Emergency: random.IntN(4) == 0,
-		})
-	}
-	return probes
-}
-
-func drawAnswers(random *rand.Rand) (answers []api.ProbeAnswer) {
-	for _, probe := range drawProbes(random) {
-		answers = append(answers, api.ProbeAnswer{
-			Key: probe.Key, Wave: probe.Wave, RouteCount: random.IntN(2) << random.IntN(31), Quiescent: random.IntN(2) == 0,
-		})
-	}
-	return answers
-}
-
-func TestAnswerIndexAgreesWithTheReports(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	names := []string{"r1", "r2", "r3", "r4"}
-	aggregator := NewAggregator(testCycle)
-	for sequence := range uint64(5000) {
-		switch random.IntN(10) {
-		case 0:
-			aggregator.SetRouterList(enrolRouters(names[random.IntN(len(names)+1):]...), testStart)
-		case 1, 2, 3:
-			aggregator.SetProbes(testASN+random.Uint32N(2), drawProbes(random), testStart)
-		default:
-			name := names[random.IntN(len(names))]
-			aggregator.AddReport(api.RouterReport{ASN: 64501, Router: name, Sequence: sequence, Answers: drawAnswers(random)}, testStart)
+// startForwarder runs a cache with push. onProbes may be nil.
+func startForwarder(t *testing.T, client *Client, onProbes func(*Forwarder, []api.ProbeList)) (forwarder *Forwarder) {
+	forwarder = NewForwarder(ForwarderOptions{Client: client, Cycle: testCycle, Push: true, OnProbes: func(lists []api.ProbeList, _ int) {
+		if onProbes != nil {
+			onProbes(forwarder, lists)
 		}
-		for _, probe := range slices.Concat(aggregator.ListProbes(), drawProbes(random)) {
-			for _, record := range aggregator.required {
-				require.Equal(t, record.findAnswer(probe), aggregator.answers.getColumn(probe).getAnswer(record, probe))
+	}})
+	var group sync.WaitGroup
+	group.Go(func() { forwarder.Run(t.Context()) })
+	t.Cleanup(group.Wait)
+	return forwarder
+}
+
+func TestSummaryIsBoundedAndNeverChangesAnAnswer(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 500 {
+		var probes []addressedProbe
+		var answers []api.ProbeAnswer
+		exceptionShare, exceptionCount := random.Float64()*random.Float64(), 0
+		for index := range random.Uint64N(600) {
+			probe := api.Probe{Key: testProbe.Key, Wave: random.Uint64(), PreviousWave: 1, Emergency: random.IntN(50) == 0}
+			probes = append(probes, addressedProbe{Probe: probe, number: 1 + 2*index})
+			answer := api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, Quiescent: true}
+			if random.Float64() < exceptionShare {
+				exceptionCount++
+				answer.RouteCount, answer.Quiescent = random.IntN(3)-1, false
+			}
+			if answer.RouteCount != unansweredRouteCount {
+				answers = append(answers, answer)
+			}
+		}
+		answers = normalizeAnswers(answers)
+		through, listed := summarizeAnswers(probes, answers)
+		require.LessOrEqual(t, len(listed), 2*maxExceptionCount)
+		report, err := unpackReport(packReport(api.RouterReport{Answers: listed}))
+		require.NoError(t, err)
+		state := routerState{report: api.RouterReport{Answers: normalizeAnswers(report.Answers)}, summary: answerSummary{through: through}}
+		for _, probe := range probes {
+			expected, _ := findAnswer(answers, probe.Probe)
+			actual := state.getAnswer(probe.Probe, probe.number)
+			if actual.RouteCount != unansweredRouteCount || exceptionCount <= maxExceptionCount || probe.Emergency {
+				actual.Key = expected.Key
+				require.Equal(t, expected, actual)
 			}
 		}
 	}
-	aggregator.ExpireProbes(testStart.Add(time.Second))
-	for _, name := range names {
-		aggregator.AddReport(api.RouterReport{ASN: 64501, Router: name, Sequence: 5000}, testStart)
-	}
-	assert.Empty(t, aggregator.answers)
 }
 
-func TestEveryRetainedVersionDecodesProbesAndAnswers(t *testing.T) {
+func TestEveryVersionOfTheProbesDecodes(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
+	assigned := &assignment{digest: 1, islandIDs: map[uint64]bool{2: true}}
 	var history probeHistory
-	lists := [][]api.Probe{nil}
-	retainedCounts := map[bool]int{}
+	lists := []knownProbes{{assignmentDigest: 1}}
+	differenceCounts := map[bool]int{}
 	for number := uint64(1); number <= 4000; number++ {
-		probes := slices.Compact(slices.SortedFunc(slices.Values(drawProbes(random)), compareProbes))
+		var probes, expected []addressedProbe
+		for index := range uint64(12) {
+			if random.IntN(2) == 0 {
+				probes = append(probes, addressedProbe{api.Probe{Wave: index}, index, 2 + random.Uint64N(2)})
+			}
+		}
 		history.addVersion(number, probes)
-		lists = append(lists, probes)
-		known := probeVersion{Number: number - min(number, random.Uint64N(4))}
+		expected = slices.DeleteFunc(slices.Clone(probes), func(probe addressedProbe) bool { return probe.islandID != 2 })
+		known := lists[number-1-min(number-1, random.Uint64N(4))]
 		if number%100 == 0 {
-			known.Number = max(history.oldestNumber+random.Uint64N(2), 1) - 1
+			known = lists[max(history.oldestNumber+random.Uint64N(2), 1)-1]
 		}
-		var response probeResponse
-		history.encodeProbes(&cacheRequest{Known: known, AcceptsDifference: true}, &response)
-		decoded, err := response.decodeProbes(lists[known.Number])
+		response, _ := history.buildResponse(&cacheRequest{Known: known.version, AssignmentDigest: 1}, assigned)
+		differenceCounts[response.Islands.IsDifference]++
+		next, err := known.applyResponse(response)
 		require.NoError(t, err)
-		require.True(t, slices.Equal(probes, decoded))
-
-		leaderProbes, isRetained := history.listProbesAt(known)
-		retainedCounts[isRetained]++
-		if isRetained {
-			answers := normalizeAnswers(drawAnswers(random))
-			packed := newAnswerIndexer(lists[known.Number]).packReport(api.RouterReport{Answers: answers})
-			report, err := unpackIndexedReport(packed, leaderProbes)
-			require.NoError(t, err)
-			require.True(t, slices.Equal(answers, report.Answers))
-		}
+		require.True(t, slices.Equal(expected, next.probes))
+		lists = append(lists, next)
 	}
-	assert.Len(t, retainedCounts, 2)
-	_, isRetained := history.listProbesAt(probeVersion{Generation: 1, Number: history.version.Number})
-	assert.False(t, isRetained, "another leader's version")
+	assert.Len(t, differenceCounts, 2)
 }
 
-func TestIndexedAnswersMustMatchTheListOfProbes(t *testing.T) {
-	for _, data := range [][]byte{nil, {0x80}, {1, 1}, {0xff, 0xff, 0xff, 0xff, 0x7f}} {
-		_, err := unpackIndexedReport(packedReport{IndexedAnswers: data}, []api.Probe{testProbe})
-		assert.ErrorContains(t, err, "indexed_answers", "%x", data)
-	}
-}
-
-// releaseTransport makes a leader look like one of release 0.2 while isOld returns true.
+// releaseTransport makes a leader look like one of release 0.3 while isOld returns true.
 type releaseTransport struct {
 	serverTransport
 	isOld func() bool
@@ -126,44 +119,33 @@ func deleteFields(body io.Reader, names ...string) (io.ReadCloser, error) {
 
 func (s releaseTransport) RoundTrip(request *http.Request) (_ *http.Response, err error) {
 	if s.isOld() {
-		request.Body, err = deleteFields(request.Body, "indexed_reports", "accepts_difference")
+		request.Body, err = deleteFields(request.Body, "summarized_reports", "accepts_islands", "assignment_digest")
 	}
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.serverTransport.RoundTrip(request)
-	if err == nil && s.isOld() { // A long-poll can span the election.
-		response.Body, err = deleteFields(response.Body, "accepts_indexed_reports")
-	}
-	return response, err
+	return s.serverTransport.RoundTrip(request)
 }
 
-func TestIndexedReportsAreRepeatedInFullToALeaderThatIgnoresThem(t *testing.T) {
+func TestSummarizedReportsAreRepeatedInFullToALeaderThatIgnoresThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := startServer(testRouterList)
-		electionTime := time.Now().Add(time.Minute)
-		transport := releaseTransport{
-			serverTransport{server, identity.Identity{ASN: 64501, Role: identity.RoleCache}},
-			func() bool { return !time.Now().Before(electionTime) },
-		}
-		forwarder := NewForwarder(ForwarderOptions{
-			Client: NewClient(&http.Client{Transport: transport}, []string{"replica"}, testCycle),
-			Cycle:  testCycle, Push: true, OnProbes: func([]api.Probe) {},
-		})
-		var group sync.WaitGroup
-		group.Go(func() { forwarder.Run(t.Context()) })
-		t.Cleanup(group.Wait)
+		var isOld atomic.Bool
+		transport := releaseTransport{serverTransport{server, identity.Identity{ASN: 64501, Role: identity.RoleCache}}, isOld.Load}
+		forwarder := startForwarder(t, NewClient(&http.Client{Transport: transport}, []string{"replica"}, testCycle), nil)
 		time.AfterFunc(time.Second, func() {
-			answers := []api.ProbeAnswer{{Key: testProbe.Key, Wave: testProbe.Wave}}
+			answers := []api.ProbeAnswer{{Key: testProbe.Key, Wave: testProbe.Wave, Quiescent: true}}
 			forwarder.Submit(api.RouterReport{ASN: 64501, Router: "r1", Answers: answers})
 		})
-		assert.Less(t, waitForOpenGate(t, server, api.GateQuery{Probe: testProbe}), 2*time.Second)
-		require.True(t, forwarder.getKnownProbes().acceptsIndexedReports)
-		time.Sleep(time.Until(electionTime))
-		server.Reset(testPosition.Epoch)
-		forwarder.markAllUnsent()
-		assert.Less(t, waitForOpenGate(t, server, api.GateQuery{Probe: testProbe}), time.Second)
-		assert.False(t, forwarder.getKnownProbes().acceptsIndexedReports)
+		for _, isLeaderOld := range []bool{false, true, false} {
+			server.Suspend()
+			synctest.Wait()
+			isOld.Store(isLeaderOld)
+			server.Reset(testPosition.Epoch, nil)
+			assert.Less(t, waitForOpenGate(t, server, api.GateQuery{Probe: testProbe}), 3*time.Second)
+			require.Equal(t, !isLeaderOld, forwarder.getKnownProbes().hasIslands())
+			server.requests = map[uint32]*sequenceFilter{}
+		}
 	})
 }
 
@@ -186,4 +168,47 @@ func TestOneReportEndsTheLongPollsOfManyNetworks(t *testing.T) {
 		assert.NoError(t, server.addReports(identity.Identity{ASN: 64501}, &cacheRequest{Reports: []packedReport{report}}))
 		group.Wait()
 	})
+}
+
+// BenchmarkWave measures the leader's work for one of four waves a second of every key:
+// a report from each router, and the evidence of each gate.
+func BenchmarkWave(b *testing.B) {
+	for _, size := range []struct{ routerCount, keyCount int }{{600, 1}, {600, 360}, {6000, 1}, {6000, 3600}} {
+		b.Run(fmt.Sprintf("routers=%d/keys=%d", size.routerCount, size.keyCount), func(b *testing.B) {
+			var routerList []api.EnrolledRouter
+			details := make([]api.RouterDetails, size.routerCount)
+			for index := range size.routerCount {
+				routerList = append(routerList, api.EnrolledRouter{ASN: uint32(1 + index), Name: "r", Reporting: true})
+				for _, distance := range []int{1, 7, 49, 343} {
+					for _, peer := range []int{index + distance, index + size.routerCount - distance} {
+						details[index].PeerIDs = append(details[index].PeerIDs, api.ComputeReporterID(uint32(1+peer%size.routerCount), "r"))
+					}
+				}
+			}
+			aggregator, now := NewAggregator(testCycle), testStart
+			aggregator.SetRouterList(routerList, now)
+			var wave uint64
+			sendReports := func() {
+				for index, router := range routerList {
+					report := api.RouterReport{ASN: router.ASN, Router: "r", Sequence: wave, Fresh: true, Details: &details[index]}
+					aggregator.addSummarizedReport(report, answerSummary{through: aggregator.probeVersion}, now)
+				}
+				now = now.Add(time.Second / 4)
+			}
+			sendReports()
+			for b.Loop() {
+				wave++
+				gates := make([]api.GateQuery, size.keyCount)
+				for index := range gates {
+					gates[index] = api.GateQuery{Router: "r", Probe: api.Probe{Key: model.KeyID{ASN: uint32(1 + index)}, Wave: wave}}
+					aggregator.SetProbes(uint32(1+index), gates[index:index+1], now, now)
+				}
+				sendReports()
+				for _, gate := range gates {
+					evidence := aggregator.EvaluateGate(gate.Probe.Key.ASN, gate, now)
+					require.Equal(b, size.routerCount, evidence.AnsweredCount)
+				}
+			}
+		})
+	}
 }

@@ -9,15 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 )
-
-// maxDecodedReportCount bounds the indexed reports that one request expands at a time, and stores under one lock.
-const maxDecodedReportCount = 64
 
 // Above maxEagerWaiterCount long-polls, the scheduled gates are checked once per waiterCheckDelay.
 const (
@@ -48,22 +44,25 @@ type Server struct {
 	clock      serviceClock
 	epoch      uint64
 	routerList []api.EnrolledRouter
+	// areIslandsDisabled makes every gate cover the federation.
+	areIslandsDisabled bool
+	// exemptions have times on the wall clock.
+	exemptions []Exemption
 	requests   map[uint32]*sequenceFilter
 	waiters    map[*gateWaiter]struct{}
 	// isCheckScheduled means that the timer of notifyGateWaiters is running.
 	isCheckScheduled bool
-	// probes is the current response without the drain probes, which history has. probesChanged closes when it is replaced.
-	history       probeHistory
-	probes        probeResponse
-	probesChanged chan struct{}
-	emergencies   emergencySignal
+	history          probeHistory
+	pollers          map[*probePoller]struct{}
+	emergencies      emergencySignal
 }
 
 // gateWaiter is a CA's long-poll. done closes when one of its gates is open, or a later request supersedes it.
 type gateWaiter struct {
-	requester    requester
-	request      *GateRequest
-	cursors      []int
+	requester requester
+	request   *GateRequest
+	// checkedCount is the Aggregator.refreshCount at which no gate was open.
+	checkedCount uint64
 	done         chan struct{}
 	isSuperseded bool
 	hasEmergency bool
@@ -84,27 +83,32 @@ func (c *serviceClock) advanceTime(maxStep time.Duration) time.Time {
 	return c.now
 }
 
+// getTime is advanceTime for work that no request has caused.
+func (c serviceClock) getTime(maxStep time.Duration) time.Time { return c.advanceTime(maxStep) }
+
 // NewServer returns a suspended server.
 func NewServer(cycle time.Duration) *Server {
 	return &Server{
-		cycle:         cycle,
-		clock:         serviceClock{lastCall: time.Now(), now: time.Now().Round(0)},
-		requests:      map[uint32]*sequenceFilter{},
-		waiters:       map[*gateWaiter]struct{}{},
-		probesChanged: make(chan struct{}),
-		emergencies:   newEmergencySignal(),
+		cycle:       cycle,
+		clock:       serviceClock{lastCall: time.Now(), now: time.Now().Round(0)},
+		requests:    map[uint32]*sequenceFilter{},
+		waiters:     map[*gateWaiter]struct{}{},
+		pollers:     map[*probePoller]struct{}{},
+		emergencies: newEmergencySignal(),
 	}
 }
 
-// Reset discards all reports and probes, keeps the router list, and starts serving the given epoch.
-func (s *Server) Reset(epoch uint64) {
+// Reset discards all reports and probes, keeps the router list and the exemptions, and starts serving the given epoch.
+// foreignPeerRouters is the last stored result of ListForeignPeerRouters.
+func (s *Server) Reset(epoch uint64, foreignPeerRouters []uint64) {
 	s.submitChange(func() {
 		s.releaseWaiters()
 		s.aggregator = NewAggregator(s.cycle)
 		s.epoch = epoch
 		s.aggregator.SetRouterList(s.routerList, s.clock.advanceTime(s.cycle))
-		s.probes = probeResponse{Version: probeVersion{Generation: rand.Uint64()}, AcceptsIndexedReports: true}
-		s.history = probeHistory{version: s.probes.Version}
+		s.aggregator.InheritForeignPeers(foreignPeerRouters)
+		s.applyExemptions()
+		s.history = probeHistory{version: probeVersion{Generation: rand.Uint64()}}
 	})
 }
 
@@ -122,12 +126,7 @@ func (s *Server) releaseWaiters() {
 	}
 	clear(s.waiters)
 	s.emergencies.endPauses()
-	s.notifyProbeWaiters()
-}
-
-func (s *Server) notifyProbeWaiters() {
-	close(s.probesChanged)
-	s.probesChanged = make(chan struct{})
+	s.releasePollers(func(*probePoller) bool { return true })
 }
 
 // SetRouterList replaces the enrolled routers of all members. Call it before Reset on a new leader:
@@ -141,6 +140,57 @@ func (s *Server) SetRouterList(routerList []api.EnrolledRouter) {
 			s.notifyGateWaiters(now)
 		}
 	})
+}
+
+// SetIslandsEnabled says whether gates may cover islands, which needs every replica to store the result of ListForeignPeerRouters.
+func (s *Server) SetIslandsEnabled(isEnabled bool) {
+	s.submitChange(func() { s.areIslandsDisabled = !isEnabled })
+}
+
+// SetExemptions replaces the exemptions from the gates.
+func (s *Server) SetExemptions(exemptions []Exemption) {
+	s.submitChange(func() {
+		s.exemptions = exemptions
+		if s.aggregator != nil {
+			s.applyExemptions()
+			s.notifyGateWaiters(s.clock.now)
+		}
+	})
+}
+
+// applyExemptions converts their times to the service clock.
+func (s *Server) applyExemptions() {
+	now, converted := s.clock.advanceTime(s.cycle), slices.Clone(s.exemptions)
+	for index := range converted {
+		converted[index].Until = now.Add(time.Until(converted[index].Until))
+	}
+	s.aggregator.SetExemptions(converted)
+}
+
+// ListForeignPeerRouters returns what the next leader needs for Reset. It fails while the server is suspended.
+func (s *Server) ListForeignPeerRouters() (reporterIDs []uint64, err error) {
+	err = s.runWithoutRequest(func(now time.Time) { reporterIDs = s.aggregator.ListForeignPeerRouters(now) })
+	return reporterIDs, err
+}
+
+// KeyUse says that a router process of StartedAt, on the router's clock, signs with a key.
+type KeyUse struct {
+	ASN       uint32
+	Router    string
+	SKI       model.SKI
+	StartedAt time.Time
+}
+
+// ListKeyUses returns the signing key of each router's latest report, and nothing while the server is suspended.
+func (s *Server) ListKeyUses() (uses []KeyUse) {
+	_ = s.runWithoutRequest(func(time.Time) {
+		for id, record := range s.aggregator.routers {
+			if details := record.getDetails(); !details.SigningSKI.IsZero() {
+				uses = append(uses, KeyUse{id.asn, id.name, details.SigningSKI, details.StartedAt})
+			}
+		}
+	})
+	return uses
 }
 
 // Serve answers a request for one of Paths from an authenticated caller.
@@ -172,60 +222,30 @@ func (s *Server) dispatchRequest(request *http.Request, caller identity.Identity
 		if err := httpapi.ReadBoundedJSON(request, caller.ASN, maxMessageBytes, &input); err != nil {
 			return nil, err
 		}
-		hasIndexedReports := false
 		if path == pathSubmit {
-			var err error
-			hasIndexedReports, err = s.addIndexedReports(caller, &input)
-			if err == nil {
-				err = s.addReports(caller, &input)
-			}
-			if err != nil {
+			if err := s.addReports(caller, &input); err != nil {
 				return nil, err
 			}
 		}
-		response, err := s.pollProbesAfterPause(request.Context(), &input)
-		response.HasIndexedReports = hasIndexedReports
-		return response, err
+		return s.pollProbesAfterPause(request.Context(), caller, &input)
 	default:
 		return nil, httpapi.Errorf(http.StatusForbidden, "role %q may not call %s", caller.Role, path)
 	}
 }
 
-// addReports stores request.Reports and the cache's heartbeat.
+// addReports stores the reports of request and the cache's heartbeat.
 func (s *Server) addReports(caller identity.Identity, request *cacheRequest) error {
-	return s.addBatch(caller, request, request.Reports, nil)
-}
-
-// addIndexedReports returns false if there are none, or if the list of probes to which they refer is not retained.
-func (s *Server) addIndexedReports(caller identity.Identity, request *cacheRequest) (isDecoded bool, err error) {
-	if len(request.IndexedReports) == 0 {
-		return false, nil
-	}
-	var history probeHistory
-	s.runLocked(func() { history = s.history })
-	probes, isRetained := history.listProbesAt(request.Known)
-	if !isRetained {
-		return false, nil
-	}
-	for batch := range slices.Chunk(request.IndexedReports, maxDecodedReportCount) {
-		if err := s.addBatch(caller, request, batch, probes); err != nil {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-func (s *Server) addBatch(caller identity.Identity, request *cacheRequest, batch []packedReport, probes []api.Probe) error {
 	if count := len(request.StandardClients); count > maxStandardClientCount {
 		return httpapi.Errorf(http.StatusBadRequest, "request lists %d standard clients; the limit is %d", count, maxStandardClientCount)
 	}
+	batch := slices.Concat(request.Reports, request.SummarizedReports)
 	reports := make([]api.RouterReport, len(batch))
 	for index, packed := range batch {
 		if packed.ASN != caller.ASN && !caller.IsFederation() {
 			return httpapi.Errorf(http.StatusForbidden, "%s may not report for AS%d", caller, packed.ASN)
 		}
 		var err error
-		reports[index], err = unpackIndexedReport(packed, probes)
+		reports[index], err = unpackReport(packed)
 		if err != nil {
 			return httpapi.Errorf(http.StatusBadRequest, "%v", err)
 		}
@@ -233,8 +253,11 @@ func (s *Server) addBatch(caller identity.Identity, request *cacheRequest, batch
 	return s.useAggregatorAs(caller.ASN, func(now time.Time) {
 		cache := s.aggregator.recordHeartbeat(caller, request, now)
 		for index, report := range reports {
-			age := min(max(batch[index].Age, 0), model.Cycle(s.cycle).FreshnessLimit())
-			s.aggregator.AddReport(report, now.Add(-age))
+			var summary answerSummary
+			if index >= len(request.Reports) && request.Known.Generation == s.history.version.Generation {
+				summary = answerSummary{through: batch[index].Through, listVersion: request.Known.Number}
+			}
+			s.aggregator.addSummarizedReport(report, summary, now.Add(-min(max(batch[index].Age, 0), maxReportAge)))
 			if record := s.aggregator.routers[routerID{report.ASN, report.Router}]; record != nil {
 				record.addCache(cache)
 			}
@@ -243,18 +266,25 @@ func (s *Server) addBatch(caller identity.Identity, request *cacheRequest, batch
 	})
 }
 
-// notifyGateWaiters follows each batch of reports. With many waiters, it leaves those without an emergency to a timer.
+// notifyGateWaiters follows each change of the reports. It leaves to a timer the changes
+// that the snapshot lacks yet and, with many waiters, those without an emergency.
 func (s *Server) notifyGateWaiters(now time.Time) {
 	includesScheduled := len(s.waiters) <= maxEagerWaiterCount
 	s.releaseOpenWaiters(now, includesScheduled)
-	if includesScheduled || s.isCheckScheduled {
+	s.scheduleCheck(!includesScheduled)
+}
+
+func (s *Server) scheduleCheck(hasUncheckedWaiters bool) {
+	needsSnapshot := s.aggregator.isSnapshotOutdated() && (len(s.waiters) > 0 || s.aggregator.hasProbes())
+	if s.isCheckScheduled || !hasUncheckedWaiters && !needsSnapshot {
 		return
 	}
 	s.isCheckScheduled = true
 	time.AfterFunc(waiterCheckDelay, func() {
-		s.runLocked(func() {
-			s.isCheckScheduled = false
-			s.releaseOpenWaiters(s.clock.now, true)
+		s.runLocked(func() { s.isCheckScheduled = false })
+		_ = s.runWithoutRequest(func(now time.Time) { // A suspended server has no waiters.
+			s.releaseOpenWaiters(now, true)
+			s.scheduleCheck(false)
 		})
 	})
 }
@@ -268,97 +298,37 @@ func (s *Server) releaseOpenWaiters(now time.Time, includesScheduled bool) {
 			delete(s.waiters, waiter)
 		}
 	}
+	s.refreshProbes(now)
 }
 
 func (s *Server) hasOpenGate(waiter *gateWaiter, now time.Time) bool {
-	for index, gate := range waiter.request.Gates {
-		if s.aggregator.isGateOpen(waiter.requester, gate, now, &waiter.cursors[index]) {
-			return true
-		}
+	if len(waiter.request.Gates) == 0 || waiter.checkedCount == s.aggregator.refreshSnapshot(now).refreshCount {
+		return false
 	}
-	return false
-}
-
-// refreshProbes expires probes and encodes the list if it has changed.
-func (s *Server) refreshProbes(now time.Time) {
-	s.aggregator.ExpireProbes(now)
-	if keys := s.aggregator.listFallbackKeys(); !slices.Equal(keys, s.probes.FallbackKeys) {
-		s.probes.FallbackKeys = keys
-		s.aggregator.probeVersion++
-	}
-	if number := s.aggregator.probeVersion; number != s.probes.Version.Number {
-		s.probes.Version.Number = number
-		probes := sortedset.New(s.aggregator.ListProbes(), compareProbes)
-		s.history.addVersion(number, probes)
-		s.probes.AwaitedPositions = s.aggregator.listAwaitedPositions()
-		s.emergencies.updateState(emergencyState{api.NewEmergencyWaves(probes), s.probes.AwaitedPositions}, s.probes.Version)
-		s.probes.PackedCountProbes = packProbes(s.aggregator.listCountProbes())
-		s.notifyProbeWaiters()
-	}
-}
-
-// pollProbesAfterPause holds a request for its Pause, unless the cache has yet to learn of an emergency or of this leader.
-func (s *Server) pollProbesAfterPause(ctx context.Context, request *cacheRequest) (probeResponse, error) {
-	if request.Pause <= 0 {
-		return s.pollProbes(ctx, request, request.Wait)
-	}
-	var pause time.Duration
-	var signalled chan struct{}
-	err := s.useAggregator(func(time.Time) {
-		if request.Known.Generation == s.probes.Version.Generation && s.emergencies.isKnownAt(request.Known) {
-			pause = min(request.Pause, maxPause)
-		}
-		signalled = s.emergencies.signalled
+	waiter.checkedCount = s.aggregator.refreshCount
+	return slices.ContainsFunc(waiter.request.Gates, func(gate api.GateQuery) bool {
+		return s.aggregator.collectEvidence(waiter.requester, gate, 0, now).IsOpen(gate)
 	})
-	if err != nil {
-		return probeResponse{}, err
-	}
-	waitForSignal(ctx, signalled, pause)
-	response, err := s.pollProbes(ctx, request, request.Wait-pause)
-	response.HasPaused = true
-	return response, err
-}
-
-func (s *Server) pollProbes(ctx context.Context, request *cacheRequest, wait time.Duration) (probeResponse, error) {
-	var response probeResponse
-	var history probeHistory
-	var changed chan struct{}
-	err := s.useAggregator(func(now time.Time) {
-		s.refreshProbes(now)
-		response = s.probes
-		history = s.history
-		changed = s.probesChanged
-	})
-	switch {
-	case err != nil:
-		return response, err
-	case response.Version != request.Known:
-		history.encodeProbes(request, &response)
-		return response, nil
-	case wait <= 0:
-		return probeResponse{Version: request.Known}, nil
-	}
-	waitForSignal(ctx, changed, min(wait, maxWait))
-	return s.pollProbes(ctx, request, 0)
 }
 
 func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateRequest) (GateResponse, error) {
-	caller := s.newRequester(asn, request.SilenceTimeout)
+	caller := s.newRequester(asn)
 	if err := request.validateGates(caller); err != nil {
 		return GateResponse{}, httpapi.Errorf(http.StatusForbidden, "%v", err)
 	}
 	wait := min(request.Wait, maxWait)
-	waiter := &gateWaiter{requester: caller, request: request, cursors: make([]int, len(request.Gates)), done: make(chan struct{})}
+	waiter := &gateWaiter{requester: caller, request: request, done: make(chan struct{})}
 	waiter.hasEmergency = slices.ContainsFunc(request.Gates, isEmergencyGate)
 	err := s.useAggregatorAs(asn, func(now time.Time) {
-		waiter.requester.silentSince = s.aggregator.resolveSilence(request.Silence, s.probes.Version.Generation)
-		s.registerRequest(asn, request, now.Add(wait+s.cycle))
+		convertPreviousReleaseGates(request.Gates, s.areIslandsDisabled)
+		s.registerRequest(asn, request, now, now.Add(wait+s.cycle))
 		s.releaseSupersededWaiters(asn, request)
 		s.refreshProbes(now)
 		if request.Epoch != s.epoch || s.hasOpenGate(waiter, now) {
 			close(waiter.done)
 		} else {
 			s.addWaiter(waiter)
+			s.scheduleCheck(false)
 		}
 	})
 	if err != nil {
@@ -371,35 +341,32 @@ func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateReques
 // buildGateResponse removes waiter. It releases the mutex after every maxLockedGateCount gates.
 func (s *Server) buildGateResponse(ctx context.Context, waiter *gateWaiter) (response GateResponse, err error) {
 	caller, request := waiter.requester, waiter.request
-	var aggregator *Aggregator
 	var disconnected []api.Holdout
 	var remaining []api.GateQuery
 	addEvidence := func(now time.Time) {
 		count := min(len(remaining), maxLockedGateCount)
 		for _, gate := range remaining[:count] {
-			response.Evidence = append(response.Evidence, aggregator.collectEvidence(caller, gate, disconnected, now))
+			evidence := s.aggregator.collectEvidence(caller, gate, maxNamedHoldouts, now)
+			addDisconnected(&evidence, disconnected)
+			completeForPreviousRelease(&evidence, gate)
+			response.Evidence = append(response.Evidence, evidence)
 		}
 		remaining = remaining[count:]
+		s.refreshProbes(now)
 	}
-	var evaluatedAt time.Time
 	err = s.useAggregatorAs(caller.asn, func(now time.Time) {
 		delete(s.waiters, waiter)
 		response.Epoch = s.epoch
 		response.ProbeCount = s.aggregator.probeCount
 		response.Disconnected = s.aggregator.listDisconnected(caller.asn, now)
-		if len(request.Gates) == 0 || waiter.isSuperseded {
-			return
+		response.Clock.MeasuredAt = now
+		if len(request.Gates) > 0 && !waiter.isSuperseded {
+			remaining, disconnected = request.Gates, s.aggregator.listAllDisconnected(now)
+			addEvidence(now)
 		}
-		// The aggregator may have been replaced during the wait.
-		generation := s.probes.Version.Generation
-		aggregator, remaining, evaluatedAt = s.aggregator, request.Gates, now
-		caller.silentSince = aggregator.resolveSilence(request.Silence, generation)
-		disconnected = aggregator.listAllDisconnected(now)
-		addEvidence(now)
-		response.Silence = aggregator.summarizeSilence(caller, generation, now)
 	})
 	for err == nil && len(remaining) > 0 {
-		err = cmp.Or(ctx.Err(), s.useAggregatorAs(caller.asn, func(time.Time) { addEvidence(evaluatedAt) }))
+		err = cmp.Or(ctx.Err(), s.useAggregatorAs(caller.asn, addEvidence))
 	}
 	return response, err
 }
@@ -420,8 +387,8 @@ func (s *Server) addWaiter(added *gateWaiter) {
 	s.waiters[added] = struct{}{}
 }
 
-func (s *Server) newRequester(asn uint32, silenceTimeout time.Duration) requester {
-	caller := requester{asn: asn, silenceTimeout: silenceTimeout}
+func (s *Server) newRequester(asn uint32) requester {
+	caller := requester{asn: asn}
 	if s.ListASNs != nil {
 		caller.furtherASNs = s.ListASNs(asn)
 	}
@@ -439,7 +406,7 @@ func (s *Server) releaseSupersededWaiters(asn uint32, request *GateRequest) {
 	}
 }
 
-func (s *Server) registerRequest(asn uint32, request *GateRequest, expiresAt time.Time) {
+func (s *Server) registerRequest(asn uint32, request *GateRequest, now, expiresAt time.Time) {
 	if s.requests[asn] == nil {
 		s.requests[asn] = &sequenceFilter{}
 	}
@@ -449,14 +416,7 @@ func (s *Server) registerRequest(asn uint32, request *GateRequest, expiresAt tim
 	if request.ExternalRouters != nil {
 		s.aggregator.setExternalRouters(asn, request.ExternalRouters)
 	}
-	var probes []api.Probe
-	for _, gate := range request.Gates {
-		if gate.Probe.Wave != 0 {
-			probes = append(probes, gate.Probe)
-		}
-	}
-	s.aggregator.SetProbes(asn, probes, expiresAt)
-	s.aggregator.setFallbackKeys(asn, request.Gates)
+	s.aggregator.SetProbes(asn, request.Gates, now, expiresAt)
 	s.aggregator.setPurgePosition(asn, request.Gates)
 }
 

@@ -3,7 +3,7 @@ package report
 import (
 	"cmp"
 	"context"
-	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	maxCountProbesPerNetwork = 32
 	// surveyWait bounds one request of a survey, which checks for answers every surveyPollInterval.
 	surveyWait         = 2 * time.Second
 	surveyPollInterval = 20 * time.Millisecond
@@ -27,11 +26,14 @@ const (
 
 // SurveyRequest asks what depends on Keys, and which routers lack the caller's publication point as of Position.
 type SurveyRequest struct {
+	// Router is that of api.GateQuery.
+	Router string `json:"router,omitempty"`
 	// Wave is random. The probes of Keys take it and its successors.
-	Wave           uint64         `json:"wave"`
-	Keys           []model.KeyID  `json:"keys"`
-	Position       model.Position `json:"position"`
-	SilenceTimeout time.Duration  `json:"silence_timeout_ns"`
+	Wave     uint64         `json:"wave"`
+	Keys     []model.KeyID  `json:"keys"`
+	Position model.Position `json:"position"`
+	// SilenceTimeout is for a leader of release 0.3.
+	SilenceTimeout time.Duration `json:"silence_timeout_ns"`
 }
 
 func (r *SurveyRequest) listProbes() (probes []api.Probe) {
@@ -39,12 +41,6 @@ func (r *SurveyRequest) listProbes() (probes []api.Probe) {
 		probes = append(probes, api.Probe{Key: key, Wave: r.Wave + uint64(index), CountOnly: true})
 	}
 	return probes
-}
-
-// countProbe is the registration of an api.Probe with CountOnly.
-type countProbe struct {
-	asn                  uint32
-	startedAt, expiresAt time.Time
 }
 
 // SurveyRouters returns once every router that can answer has done so.
@@ -58,7 +54,7 @@ func (c *Client) SurveyRouters(ctx context.Context, request SurveyRequest) (api.
 }
 
 func (s *Server) surveyRouters(ctx context.Context, asn uint32, request *SurveyRequest) (survey api.Survey, err error) {
-	caller := s.newRequester(asn, request.SilenceTimeout)
+	caller := s.newRequester(asn)
 	for _, key := range request.Keys {
 		if !caller.holdsASN(key.ASN) {
 			return survey, httpapi.Errorf(http.StatusForbidden, "AS%d may not probe a key of AS%d", asn, key.ASN)
@@ -69,13 +65,16 @@ func (s *Server) surveyRouters(ctx context.Context, asn uint32, request *SurveyR
 	for {
 		hasCapacity := false
 		err = s.useAggregatorAs(asn, func(now time.Time) {
-			hasCapacity = s.aggregator.addCountProbes(asn, probes, now)
+			if s.areIslandsDisabled {
+				request.Router = ""
+			}
+			hasCapacity = s.aggregator.addCountProbes(routerID{asn, request.Router}, probes, now, now.Add(2*surveyWait))
 			if !hasCapacity {
 				return
 			}
-			survey = s.aggregator.collectSurvey(caller, probes, request.Position, now)
+			survey = s.aggregator.collectSurvey(caller, request, now)
 			if !survey.IsPending {
-				s.aggregator.removeCountProbes(func(probe api.Probe, _ countProbe) bool { return slices.Contains(probes, probe) })
+				s.aggregator.removeCountProbes(func(probe api.Probe, _ *registeredProbe) bool { return slices.Contains(probes, probe) })
 			}
 			s.refreshProbes(now)
 		})
@@ -89,92 +88,74 @@ func (s *Server) surveyRouters(ctx context.Context, asn uint32, request *SurveyR
 	}
 }
 
-// addCountProbes registers or renews probes, unless they exceed the limits.
-func (a *Aggregator) addCountProbes(asn uint32, probes []api.Probe, now time.Time) bool {
-	otherCount := 0
-	for probe, registered := range a.countProbes {
-		if registered.asn == asn && !slices.Contains(probes, probe) {
-			otherCount++
-		}
+// collectSurvey follows addCountProbes.
+func (a *Aggregator) collectSurvey(caller requester, request *SurveyRequest, now time.Time) api.Survey {
+	query := api.GateQuery{Router: request.Router, Position: request.Position}
+	if request.Router != "" {
+		query.Silent = api.SilentAwaited
 	}
-	if otherCount+len(probes) > maxCountProbesPerNetwork {
-		return false
-	}
-	for _, probe := range probes {
-		previous, isKnown := a.countProbes[probe]
-		if !isKnown {
-			a.probeVersion++
-		}
-		a.countProbes[probe] = countProbe{asn, cmp.Or(previous.startedAt, now), now.Add(2 * surveyWait)}
-	}
-	return true
-}
+	survey := api.Survey{Evidence: a.collectEvidence(caller, query, maxNamedHoldouts, now)}
+	addDisconnected(&survey.Evidence, a.listAllDisconnected(now))
+	completeForPreviousRelease(&survey.Evidence, query)
+	purge := api.GateQuery{Position: model.Position{Epoch: math.MaxInt64}, FreshOnly: true}
+	survey.PurgeWait = a.collectEvidence(caller, purge, 0, now).SilentWait
 
-func (a *Aggregator) removeCountProbes(isRemoved func(api.Probe, countProbe) bool) {
-	previousCount := len(a.countProbes)
-	maps.DeleteFunc(a.countProbes, isRemoved)
-	if len(a.countProbes) < previousCount {
-		a.probeVersion++
-	}
-}
-
-// listCountProbes returns as many as the drain probes leave capacity for.
-func (a *Aggregator) listCountProbes() []api.Probe {
-	probes := slices.SortedFunc(maps.Keys(a.countProbes), compareProbes)
-	return probes[:min(len(probes), MaxProbeCount-a.probeCount)]
-}
-
-func (a *Aggregator) collectSurvey(caller requester, probes []api.Probe, position model.Position, now time.Time) api.Survey {
-	query := api.GateQuery{Position: position}
-	survey := api.Survey{Evidence: a.collectEvidence(caller, query, a.listAllDisconnected(now), now)}
-	a.addAwaitedRouters(&survey.Evidence, caller, query, now)
+	e := gateEvaluation{snapshot: a.snapshot, caller: caller, query: query, nameLimit: maxNamedHoldouts}
+	survey.IsPending = e.isWarmingUp
 	meanRate := a.computeMeanRate()
 	survey.IsRateMeasured = meanRate > 0
-	for _, record := range a.required {
-		isSilent := !record.reported || a.isHeartbeatOverdue(now.Sub(record.lastReportAt))
-		routeCount, hasAnswered := record.sumAnswers(probes)
-		if !hasAnswered {
-			survey.UncountedCount++
-		}
-		isDue := !hasAnswered && !isSilent && record.report.Details != nil // A router of release 0.2 gets no count probes.
-		isLeaderNew := !record.reported && now.Sub(record.lastReportAt) < pushAnswerTimeout
-		if isLeaderNew || isDue && now.Sub(a.countProbes[probes[0]].startedAt) < a.computeAnswerTimeout(record) {
-			survey.IsPending = true
-		}
-		switch {
-		case isSilent || !record.report.Fresh:
-			addNamed(&survey.CutOff, &survey.CutOffCount, func() api.Holdout {
-				return a.describeRouter(record, verdictSkippedStale, caller, query, now)
-			})
-		case isDue:
-			addNamed(&survey.CutOff, &survey.CutOffCount, func() api.Holdout {
-				return newHoldout(record.id, api.CauseSilent, "has not answered: it is down or paused, or it or its caches are cut off")
-			})
-		}
-		if hasAnswered && slices.ContainsFunc(probes, func(probe api.Probe) bool { return !record.findAnswer(probe).isQuiescent }) {
-			addNamed(&survey.Stalled, &survey.StalledCount, func() api.Holdout {
-				return newHoldout(record.id, api.CauseSlowSession, "has a peer that does not consume its output")
-			})
-		}
-		if routeCount > 0 {
-			rate := cmp.Or(record.getDetails().RoutesPerSecond, meanRate, defaultRoutesPerSecond)
-			survey.RouteCount += routeCount
-			survey.DependentCount++
-			survey.ResignSeconds = max(survey.ResignSeconds, float64(routeCount)/float64(rate))
+	for _, index := range e.appendIndexes(nil, e.resolveScope(routerID{caller.asn, request.Router}, nil)) {
+		for _, group := range index.groups {
+			for _, v := range group.byPosition {
+				if !v.isExempt {
+					e.surveyRouter(&survey, v, request.listProbes(), cmp.Or(meanRate, defaultRoutesPerSecond))
+				}
+			}
 		}
 	}
 	return survey
 }
 
-func (r *routerRecord) sumAnswers(probes []api.Probe) (routeCount int, hasAnswered bool) {
+func (e *gateEvaluation) surveyRouter(survey *api.Survey, v *vertex, probes []api.Probe, assumedRate int) {
+	routeCount, hasAnswered, isStalled := 0, true, false
 	for _, probe := range probes {
-		answer := r.findAnswer(probe)
-		if !answer.isPresent {
-			return 0, false
-		}
-		routeCount += int(answer.routeCount)
+		answer := v.getAnswer(probe, e.countProbes[probe].number)
+		routeCount += answer.RouteCount
+		hasAnswered = hasAnswered && answer.RouteCount != unansweredRouteCount
+		isStalled = isStalled || !answer.Quiescent
 	}
-	return routeCount, true
+	describe := e.describeRouter
+	isSilent := !v.hasReported || e.getPresence(v) != presenceReporting
+	if !hasAnswered && !isSilent {
+		survey.IsPending = survey.IsPending || e.now.Sub(e.countProbes[probes[0]].startedAt) < e.computeAnswerTimeout(v.record)
+		isSilent = true
+		describe = func(v *vertex) api.Holdout {
+			return newHoldout(v.record.id, api.CauseSilent, "has not answered: it is down or paused, or it or its caches are cut off")
+		}
+	}
+	if isSilent || !v.report.Fresh {
+		e.addRouters(&survey.CutOff, &survey.CutOffCount, []*vertex{v}, describe)
+	}
+	if isSilent {
+		survey.SilentCount++
+		if v.role != roleDormant {
+			survey.DrainWait = max(survey.DrainWait, v.lastReportAt.Add(e.cycle.FreshnessLimit()).Sub(e.now))
+		}
+	}
+	if !hasAnswered {
+		survey.UncountedCount++
+		return
+	}
+	if isStalled {
+		e.addRouters(&survey.Stalled, &survey.StalledCount, []*vertex{v}, func(v *vertex) api.Holdout {
+			return newHoldout(v.record.id, api.CauseSlowSession, "has a peer that does not consume its output")
+		})
+	}
+	if routeCount > 0 {
+		survey.RouteCount += routeCount
+		survey.DependentCount++
+		survey.ResignSeconds = max(survey.ResignSeconds, float64(routeCount)/float64(cmp.Or(v.getDetails().RoutesPerSecond, assumedRate)))
+	}
 }
 
 func (a *Aggregator) computeAnswerTimeout(record *routerRecord) time.Duration {
@@ -187,7 +168,7 @@ func (a *Aggregator) computeAnswerTimeout(record *routerRecord) time.Duration {
 // computeMeanRate returns the mean of the routers' measured rates, or zero.
 func (a *Aggregator) computeMeanRate() int {
 	sum, count := 0, 0
-	for _, record := range a.required {
+	for _, record := range a.routers {
 		if rate := record.getDetails().RoutesPerSecond; rate > 0 {
 			sum += rate
 			count++

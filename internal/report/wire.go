@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -35,11 +36,19 @@ const (
 	MaxGateCount        = 2048
 	maxRouterNameLength = 255
 
-	// Probes and answers are packed, because with every key rolling at once there are
-	// as many answers as routers squared.
-	packedAnswerSize = 16
-	packedProbeSize  = 41
-	quiescentBit     = 1 << 31
+	packedAnswerSize     = 16
+	packedProbeSize      = 41
+	addressedProbeSize   = packedProbeSize + 16
+	packedAssignmentSize = 16
+	quiescentBit         = 1 << 31
+)
+
+// Bits of a packed probe's last byte.
+const (
+	emergencyBit = 1 << iota
+	countOnlyBit
+	keepsSignaturesBit
+	probeBitLimit
 )
 
 // probeVersion identifies a list of probes. Generation is random for each aggregator.
@@ -53,9 +62,11 @@ type cacheRequest struct {
 	Known   probeVersion   `json:"known"`
 	Reports []packedReport `json:"reports,omitempty"`
 	Wait    time.Duration  `json:"wait_ns,omitempty"`
-	// IndexedReports refer to the drain probes of Known. A leader of release 0.2 ignores them, as it does AcceptsDifference.
-	IndexedReports    []packedReport `json:"indexed_reports,omitempty"`
-	AcceptsDifference bool           `json:"accepts_difference,omitempty"`
+	// SummarizedReports refer to the probes of Known. A leader of release 0.3 ignores them, as it does the next two fields.
+	SummarizedReports []packedReport `json:"summarized_reports,omitempty"`
+	AcceptsIslands    bool           `json:"accepts_islands,omitempty"`
+	// AssignmentDigest is that of the islandProbes of Known, or 0 to ask for the whole list.
+	AssignmentDigest uint64 `json:"assignment_digest,omitempty"`
 	// Pause is the first part of Wait, in which only an emergency ends the long-poll.
 	Pause time.Duration `json:"pause_ns,omitempty"`
 	// HasPush and StandardClients belong to pathSubmit, which is also the cache's heartbeat. See ForwarderOptions.
@@ -63,47 +74,37 @@ type cacheRequest struct {
 	StandardClients []netip.Addr `json:"standard_clients,omitempty"`
 }
 
-// probeResponse answers a cacheRequest. PackedProbes is omitted if Version is the known one.
+// probeResponse answers a cacheRequest. It has only Version if the cache is up to date.
 type probeResponse struct {
-	Version      probeVersion `json:"version"`
-	PackedProbes []byte       `json:"packed_probes,omitempty"`
-	// IsDifference means that PackedProbes are added to, and PackedRemovedProbes removed from, those of cacheRequest.Known.
-	IsDifference        bool   `json:"is_difference,omitempty"`
-	PackedRemovedProbes []byte `json:"packed_removed_probes,omitempty"`
-	// AcceptsIndexedReports applies to Version. HasIndexedReports confirms that the leader has decoded those of the request.
-	AcceptsIndexedReports bool `json:"accepts_indexed_reports,omitempty"`
-	HasIndexedReports     bool `json:"has_indexed_reports,omitempty"`
-	// PackedCountProbes is separate, because a cache of release 0.2 would take these for drain probes.
-	PackedCountProbes []byte `json:"packed_count_probes,omitempty"`
-	// FallbackKeys lists, sorted, the keys of the probes without api.Probe.KeepsSignatures. With a leader or cache of an earlier
-	// release, every probe has that flag: the router's RTR client sets it for a cache of release 0.2.
-	FallbackKeys []model.KeyID `json:"fallback_keys,omitempty"`
+	Version probeVersion `json:"version"`
+	// Islands answers a request with AcceptsIslands.
+	Islands *islandProbes `json:"islands,omitempty"`
+	federationProbes
 	// AwaitedPositions lists, sorted, the positions that emergencies wait for in every view.
 	AwaitedPositions []model.Position `json:"purge_positions,omitempty"`
-	// HasPaused confirms cacheRequest.Pause, which a leader of release 0.2 ignores.
+	// HasPaused confirms cacheRequest.Pause to a cache of release 0.3.
 	HasPaused bool `json:"has_paused,omitempty"`
 }
 
-// listAllProbes returns what routers receive. drainProbes is the result of decodeProbes.
-func (r probeResponse) listAllProbes(drainProbes []api.Probe) ([]api.Probe, error) {
-	probes := slices.Clone(drainProbes)
-	for index := range probes {
-		_, allowsFallback := slices.BinarySearchFunc(r.FallbackKeys, probes[index].Key, model.KeyID.Compare)
-		probes[index].KeepsSignatures = !allowsFallback
-	}
-	countProbes, err := unpackProbes(r.PackedCountProbes)
-	for _, probe := range countProbes {
-		probe.CountOnly = true
-		probes = append(probes, probe)
-	}
-	return probes, err
+// islandProbes holds the probes of the islands of one cache's routers.
+type islandProbes struct {
+	// PackedAssignment has a reporter ID and an island ID for each router. A difference omits it.
+	PackedAssignment []byte `json:"packed_assignment,omitempty"`
+	AssignmentDigest uint64 `json:"assignment_digest"`
+	// IsDifference means that PackedProbes are added to, and PackedRemovedProbes removed from, those of cacheRequest.Known.
+	IsDifference        bool   `json:"is_difference,omitempty"`
+	PackedProbes        []byte `json:"packed_probes,omitempty"`
+	PackedRemovedProbes []byte `json:"packed_removed_probes,omitempty"`
+	// ProbeCount counts the drain probes of the federation.
+	ProbeCount int `json:"probe_count,omitempty"`
 }
 
 type packedReport struct {
 	api.RouterReport
 	PackedAnswers []byte `json:"packed_answers,omitempty"`
-	// IndexedAnswers is set only in cacheRequest.IndexedReports.
-	IndexedAnswers []byte `json:"indexed_answers,omitempty"`
+	// Through and PackedUnanswered are set only in cacheRequest.SummarizedReports. See summarizeAnswers.
+	Through          uint64 `json:"through,omitempty"`
+	PackedUnanswered []byte `json:"packed_unanswered,omitempty"`
 	// Age is the time since the cache received the report.
 	Age time.Duration `json:"age_ns,omitempty"`
 }
@@ -114,34 +115,33 @@ type GateRequest struct {
 	Incarnation uint64 `json:"incarnation"`
 	Sequence    uint64 `json:"sequence"`
 	// Epoch is the repository epoch that the CA knows. Any other epoch is answered at once.
-	Epoch          uint64          `json:"epoch"`
-	Gates          []api.GateQuery `json:"gates,omitempty"`
-	SilenceTimeout time.Duration   `json:"silence_timeout_ns"`
-	// Wait is how long the server may delay its response while every gate has a holdout.
+	Epoch uint64          `json:"epoch"`
+	Gates []api.GateQuery `json:"gates,omitempty"`
+	// SilenceTimeout is for a leader of release 0.3.
+	SilenceTimeout time.Duration `json:"silence_timeout_ns"`
+	// Wait is how long the server may delay its response while no gate is open.
 	Wait time.Duration `json:"wait_ns,omitempty"`
-	// ExternalRouters lists those of the CA's network. It is nil from a CA of release 0.2.
+	// ExternalRouters lists those of the CA's network.
 	ExternalRouters []ExternalRouter `json:"external_routers,omitzero"`
-	// Silence repeats that of the previous response. Client sets it.
-	Silence silenceSummary `json:"silence,omitzero"`
 }
 
 // GateResponse holds the repository's epoch and the evidence for each gate of a GateRequest.
 type GateResponse struct {
 	Epoch    uint64             `json:"epoch"`
 	Evidence []api.GateEvidence `json:"evidence,omitempty"`
-	Silence  silenceSummary     `json:"silence,omitzero"`
+	// Clock has the leader's time, to which the deadlines of holdouts refer.
+	Clock struct {
+		MeasuredAt time.Time `json:"measured_at"`
+	} `json:"silence,omitzero"`
 	// Disconnected names those of the request's ExternalRouters that have no RTR session.
 	Disconnected []api.Holdout `json:"disconnected,omitempty"`
-	// ProbeCount counts the drain probes of the federation. A leader of release 0.2 does not state it.
+	// ProbeCount counts the drain probes of the federation.
 	ProbeCount int `json:"probe_count,omitempty"`
 }
 
 func (r *GateRequest) validateGates(caller requester) error {
 	if len(r.Gates) > MaxGateCount {
 		return fmt.Errorf("request has %d gates; the limit is %d", len(r.Gates), MaxGateCount)
-	}
-	if count := len(r.Silence.Routers); count > maxSilentRouterCount {
-		return fmt.Errorf("request lists %d silent routers; the limit is %d", count, maxSilentRouterCount)
 	}
 	if count := len(r.ExternalRouters); count > MaxRoutersPerNetwork {
 		return fmt.Errorf("request lists %d external routers; the limit is %d", count, MaxRoutersPerNetwork)
@@ -150,6 +150,9 @@ func (r *GateRequest) validateGates(caller requester) error {
 		return errors.New("an external router's name is not a valid router name")
 	}
 	for _, gate := range r.Gates {
+		if length := max(len(gate.Router), len(gate.Signer)); length > maxRouterNameLength {
+			return fmt.Errorf("a gate's router name has %d bytes; the limit is %d", length, maxRouterNameLength)
+		}
 		if gate.Probe.Wave != 0 && !caller.holdsASN(gate.Probe.Key.ASN) {
 			return fmt.Errorf("AS%d may not probe a key of AS%d", caller.asn, gate.Probe.Key.ASN)
 		}
@@ -159,38 +162,42 @@ func (r *GateRequest) validateGates(caller requester) error {
 
 // packReport leaves out the SKIs of answers: (ASN, wave) identifies a probe.
 func packReport(report api.RouterReport) packedReport {
-	packed := make([]byte, 0, packedAnswerSize*len(report.Answers))
+	packed := packedReport{RouterReport: report}
+	packed.Answers = nil
 	for _, answer := range report.Answers {
-		value := uint32(min(uint(answer.RouteCount), math.MaxInt32))
+		value, list := uint32(min(uint(answer.RouteCount), math.MaxInt32)), &packed.PackedAnswers
+		if answer.RouteCount == unansweredRouteCount {
+			value, list = 0, &packed.PackedUnanswered
+		}
 		if answer.Quiescent {
 			value |= quiescentBit
 		}
-		packed = binary.BigEndian.AppendUint64(packed, answer.Wave)
-		packed = binary.BigEndian.AppendUint32(packed, answer.Key.ASN)
-		packed = binary.BigEndian.AppendUint32(packed, value)
+		*list = binary.BigEndian.AppendUint64(*list, answer.Wave)
+		*list = binary.BigEndian.AppendUint32(*list, answer.Key.ASN)
+		*list = binary.BigEndian.AppendUint32(*list, value)
 	}
-	report.Answers = nil
-	return packedReport{RouterReport: report, PackedAnswers: packed}
+	return packed
 }
 
 func unpackReport(packed packedReport) (api.RouterReport, error) {
-	report, data := packed.RouterReport, packed.PackedAnswers
-	count, err := countRecords("packed_answers", data, packedAnswerSize)
-	if err != nil {
-		return api.RouterReport{}, err
+	report := packed.RouterReport
+	answers, err := unpackRecords("packed_answers", packed.PackedAnswers, packedAnswerSize, unpackAnswer)
+	unanswered, unansweredErr := unpackRecords("packed_unanswered", packed.PackedUnanswered, packedAnswerSize, unpackAnswer)
+	for _, answer := range unanswered {
+		answers = append(answers, api.ProbeAnswer{Key: answer.Key, Wave: answer.Wave, RouteCount: unansweredRouteCount})
 	}
-	report.Answers = make([]api.ProbeAnswer, count)
-	for index := range report.Answers {
-		record := data[index*packedAnswerSize:]
-		value := binary.BigEndian.Uint32(record[12:])
-		report.Answers[index] = api.ProbeAnswer{
-			Wave:       binary.BigEndian.Uint64(record),
-			Key:        model.KeyID{ASN: binary.BigEndian.Uint32(record[8:])},
-			RouteCount: int(value &^ quiescentBit),
-			Quiescent:  value&quiescentBit != 0,
-		}
-	}
-	return report, checkReportSize(report)
+	report.Answers = answers
+	return report, cmp.Or(err, unansweredErr, checkReportSize(report))
+}
+
+func unpackAnswer(record []byte) (api.ProbeAnswer, bool) {
+	value := binary.BigEndian.Uint32(record[12:])
+	return api.ProbeAnswer{
+		Wave:       binary.BigEndian.Uint64(record),
+		Key:        model.KeyID{ASN: binary.BigEndian.Uint32(record[8:])},
+		RouteCount: int(value &^ quiescentBit),
+		Quiescent:  value&quiescentBit != 0,
+	}, true
 }
 
 func checkReportSize(report api.RouterReport) error {
@@ -208,65 +215,78 @@ func checkReportSize(report api.RouterReport) error {
 }
 
 func areDetailsWithinLimits(details *api.RouterDetails) bool {
-	longestName := max(len(details.NoFallback), len(details.NoFallbackPeer), len(details.SlowestPeer))
+	longestName := len(details.SlowestPeer)
 	for _, stalled := range details.StalledPeers {
 		longestName = max(longestName, len(stalled.Peer))
 	}
 	return longestName <= api.MaxReportedPeerNameLength && len(details.StalledPeers) <= api.MaxStalledPeerCount &&
-		min(details.RoutesPerSecond, details.QueuedCount) >= 0 && details.HoldTime >= 0 && len(details.PeerIDs) <= api.MaxReportedPeerCount
+		min(details.RoutesPerSecond, details.QueuedCount) >= 0 && details.HoldTime >= 0 && len(details.RelayFlags) <= len(details.PeerIDs) &&
+		countPeers(details) <= api.MaxReportedPeerCount
 }
 
-func packProbes(probes []api.Probe) []byte {
-	packed := make([]byte, 0, packedProbeSize*len(probes))
-	for _, probe := range probes {
-		packed = binary.BigEndian.AppendUint64(packed, probe.Wave)
-		packed = binary.BigEndian.AppendUint64(packed, probe.PreviousWave)
-		packed = binary.BigEndian.AppendUint32(packed, probe.Key.ASN)
-		packed = append(append(packed, probe.Key.SKI[:]...), encodeEmergency(probe))
-	}
-	return packed
+func countPeers(details *api.RouterDetails) int {
+	return len(details.PeerIDs) + len(details.RetainedPeerIDs) + len(details.FormerPeerIDs)
 }
 
-func encodeEmergency(probe api.Probe) byte {
-	if probe.Emergency {
-		return 1
-	}
-	return 0
-}
-
-func unpackProbes(data []byte) ([]api.Probe, error) {
-	count, err := countRecords("packed_probes", data, packedProbeSize)
-	if err != nil {
-		return nil, err
-	}
-	probes := make([]api.Probe, count)
-	for index := range probes {
-		record := data[index*packedProbeSize:]
-		if record[40] > 1 {
-			return nil, fmt.Errorf("packed_probes has the emergency flag %d, expected 0 or 1", record[40])
-		}
-		probes[index] = api.Probe{
-			Wave:         binary.BigEndian.Uint64(record),
-			PreviousWave: binary.BigEndian.Uint64(record[8:]),
-			Key:          model.KeyID{ASN: binary.BigEndian.Uint32(record[16:]), SKI: model.SKI(record[20:])},
-			Emergency:    record[40] != 0,
+func appendProbe(packed []byte, probe api.Probe) []byte {
+	packed = binary.BigEndian.AppendUint64(packed, probe.Wave)
+	packed = binary.BigEndian.AppendUint64(packed, probe.PreviousWave)
+	packed = binary.BigEndian.AppendUint32(packed, probe.Key.ASN)
+	var flags byte
+	for index, isSet := range [...]bool{probe.Emergency, probe.CountOnly, probe.KeepsSignatures} {
+		if isSet {
+			flags |= 1 << index
 		}
 	}
-	return probes, nil
+	return append(append(packed, probe.Key.SKI[:]...), flags)
 }
 
-func countRecords(field string, data []byte, recordSize int) (int, error) {
-	if len(data)%recordSize != 0 || len(data) > MaxProbeCount*recordSize {
-		return 0, fmt.Errorf("%s has %d bytes, expected at most %d records of %d bytes", field, len(data), MaxProbeCount, recordSize)
+func unpackProbe(record []byte) (probe api.Probe, isValid bool) {
+	flags := record[packedProbeSize-1]
+	return api.Probe{
+		Wave:         binary.BigEndian.Uint64(record),
+		PreviousWave: binary.BigEndian.Uint64(record[8:]),
+		Key:          model.KeyID{ASN: binary.BigEndian.Uint32(record[16:]), SKI: model.SKI(record[20:])},
+		Emergency:    flags&emergencyBit != 0, CountOnly: flags&countOnlyBit != 0, KeepsSignatures: flags&keepsSignaturesBit != 0,
+	}, flags < probeBitLimit
+}
+
+func appendAddressedProbe(packed []byte, probe addressedProbe) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(appendProbe(packed, probe.Probe), probe.number), probe.islandID)
+}
+
+func unpackAddressedProbe(record []byte) (addressedProbe, bool) {
+	probe, isValid := unpackProbe(record)
+	address := record[packedProbeSize:]
+	return addressedProbe{probe, binary.BigEndian.Uint64(address), binary.BigEndian.Uint64(address[8:])}, isValid
+}
+
+// unpackAssignment returns a reporter ID and an island ID.
+func unpackAssignment(record []byte) ([2]uint64, bool) {
+	return [2]uint64{binary.BigEndian.Uint64(record), binary.BigEndian.Uint64(record[8:])}, true
+}
+
+// unpackRecords decodes the records of a field, whose number the size of the message bounds.
+func unpackRecords[T any](field string, data []byte, recordSize int, unpack func([]byte) (item T, isValid bool)) ([]T, error) {
+	if len(data)%recordSize != 0 {
+		return nil, fmt.Errorf("%s has %d bytes, expected records of %d bytes", field, len(data), recordSize)
 	}
-	return len(data) / recordSize, nil
+	items := make([]T, 0, len(data)/recordSize)
+	for record := range slices.Chunk(data, recordSize) {
+		item, isValid := unpack(record)
+		if !isValid {
+			return nil, fmt.Errorf("record %d of %s has unknown flags", len(items)+1, field)
+		}
+		items = append(items, item)
+	}
+	return items, nil
 }
 
 // computeSizeBound returns an upper bound of the report's size in JSON.
 func (r packedReport) computeSizeBound() int {
-	size := 320 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers) + 2*len(r.IndexedAnswers)
+	size := 400 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers) + 2*len(r.PackedUnanswered)
 	if r.Details != nil {
-		size += (3 + len(r.Details.StalledPeers)) * (100 + 6*api.MaxReportedPeerNameLength)
+		size += (3+len(r.Details.StalledPeers))*(100+6*api.MaxReportedPeerNameLength) + 23*countPeers(r.Details)
 	}
 	return size
 }

@@ -36,8 +36,6 @@ type peer struct {
 	receiver  *ingress.Receiver
 	connector atomic.Pointer[bgp.Peer]
 	fallback  peerFallback
-	// configuredPolicy is that of settings, for readers without policyMutex.
-	configuredPolicy atomic.Pointer[policy.Peer]
 	// refreshAt, which belongs to the session's reader, is when the latest answer to a ROUTE-REFRESH starts.
 	refreshAt time.Time
 
@@ -61,6 +59,8 @@ type sessionHistory struct {
 	establishedCount int
 	// sentCount counts the prefixes sent in earlier sessions.
 	sentCount uint64
+	// lastBGPsec is nil until a BGPsec session has ended.
+	lastBGPsec *endedSession
 }
 
 // link is an established session of a peer.
@@ -78,7 +78,6 @@ func (r *router) newPeer(tx *rib.Tx, settings *PeerConfig) *peer {
 	p := &peer{router: r, logger: r.logger.With("peer", settings.Name), config: settings.SessionConfig, settings: settings}
 	r.initializeFallback(&p.fallback)
 	p.fallback.requiresBGPsec.Store(settings.RequireBGPsec)
-	p.configuredPolicy.Store(settings.compiledPolicy)
 	p.sessions.Store(&sessionHistory{})
 	p.receiver = r.ingress.AddReceiver(tx, settings.Name, settings.Role == RoleInternal, p.logger)
 	return p
@@ -183,7 +182,6 @@ func (p *peer) setSettings(settings *PeerConfig) {
 	defer p.policyMutex.Unlock()
 	p.settings = settings
 	p.fallback.requiresBGPsec.Store(settings.RequireBGPsec)
-	p.configuredPolicy.Store(settings.compiledPolicy)
 	p.refusedUntil.Store(0)
 	importPolicy, exportPolicy := p.bindPolicy()
 	p.receiver.SetImport(importPolicy, settings.MaxPrefixes)
@@ -194,7 +192,6 @@ func (p *peer) setSettings(settings *PeerConfig) {
 			current.session.Close(err)
 		}
 	}
-	notify.Send(p.router.signals.report)
 }
 
 // bindPolicy is called with policyMutex held.
@@ -244,7 +241,7 @@ func (p *peer) endSession(ended *link) {
 	}
 	r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) {
 		history := *p.sessions.Load()
-		history.link = nil
+		history.link, history.lastBGPsec = nil, ended.describeEnd(history.lastBGPsec)
 		history.sentCount += ended.sender.GetStatus(&tx.ReadTx).SentCount
 		p.sessions.Store(&history)
 		r.egress.RemoveSender(tx, ended.sender)
@@ -263,6 +260,7 @@ func (p *peer) endSession(ended *link) {
 	close(ended.ended)
 	notify.Send(r.signals.session)
 	notify.Send(r.signals.drain)
+	notify.Send(r.signals.report)
 }
 
 func (p *peer) getSessionEvent() transition.Event {

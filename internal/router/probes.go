@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/drain"
 )
@@ -24,7 +25,7 @@ type probeResponder struct {
 // answerProbes reports a changed verdict at once, and changed counts at the progress interval. During the
 // pause that follows each pass over all probes, it answers only those of emergencies.
 func (r *router) answerProbes(ctx context.Context) error {
-	p := &probeResponder{router: r, tracker: drain.NewTracker(probedRouter{r}, r.cycle, r.signals.drain)}
+	p := &probeResponder{router: r, tracker: drain.NewTracker(probedRouter{r, clock.Now()}, r.cycle, r.signals.drain)}
 	defer p.tracker.WaitForBarriers()
 	var progressTimer, pauseTimer <-chan time.Time
 	var isPassDue, isProgressDue bool
@@ -69,6 +70,15 @@ func (p *probeResponder) setProbes(probes []api.Probe) {
 	p.probes = probes
 	p.emergencyProbes, p.scheduledProbes = drain.SplitProbes(probes)
 	p.router.orderResigns(probes)
+	// The end of a wave needs no report of its own, so each wave costs one.
+	waves := map[uint64]bool{}
+	for _, probe := range slices.Concat(probes, p.router.viewClient.ListCountProbes()) {
+		waves[probe.Wave] = true
+	}
+	hasEnded := func(answer api.ProbeAnswer) bool { return !waves[answer.Wave] }
+	p.emergencyAnswers = slices.DeleteFunc(slices.Clone(p.emergencyAnswers), hasEnded)
+	p.otherAnswers = slices.DeleteFunc(slices.Clone(p.otherAnswers), hasEnded)
+	p.router.report.setAnswers(slices.Concat(p.otherAnswers, p.emergencyAnswers))
 }
 
 func (p *probeResponder) isIdle() bool {

@@ -40,13 +40,14 @@ func (r *router) reportView(applied *view.View) {
 // sendReports sends the router's soft state when it changes, and every 0.1 cycle as a heartbeat.
 func (r *router) sendReports(ctx context.Context) error {
 	incarnation := rand.Uint64() //nolint:gosec // It tells process starts apart and is no secret.
+	startedAt := time.Now().UTC()
 	var details *api.RouterDetails
 	for sequence := uint64(1); ; sequence++ {
 		r.report.mutex.Lock()
 		report := r.report.latest
 		r.report.mutex.Unlock()
 		// The details are read after the answers, so they show any fallback that an answer of zero is due to.
-		if current := r.completeDetails(report.Details); !reflect.DeepEqual(current, details) {
+		if current := r.completeDetails(report.Details, startedAt); !reflect.DeepEqual(current, details) {
 			details = current
 		}
 		report.Incarnation, report.Sequence = incarnation, sequence
@@ -81,7 +82,11 @@ func (r *router) orderResigns(probes []api.Probe) {
 }
 
 // probedRouter implements drain.Router.
-type probedRouter struct{ *router }
+type probedRouter struct {
+	*router
+	// startedAt is a value of clock.Now.
+	startedAt time.Duration
+}
 
 func (r probedRouter) PinKeys(ids []model.KeyID) { r.updateKeys(ids, (*rib.Tx).PinKey) }
 

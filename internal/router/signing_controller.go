@@ -85,6 +85,7 @@ func (c *signingController) selectKey(tx *rib.Tx, current *view.View) (logChange
 		c.egress.SetSigningKey(tx, &egress.SigningKey{SKI: ski, PrivateKey: selected.PrivateKey})
 	}
 	tx.Notify(c.signals.drain)
+	tx.Notify(c.signals.report)
 	return func() { c.logger.Info("signing key changed", "signing", selected != nil, "ski", ski) }
 }
 

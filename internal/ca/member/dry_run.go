@@ -56,7 +56,7 @@ func (m *member) prepareDryRun(routerName string) (router *managedRouter, settin
 	case router.machine.Policy.Decommissioned:
 		return nil, settings, survey, httpapi.Errorf(http.StatusConflict, "router %q: %v", routerName, rollover.ErrDecommissioned)
 	}
-	survey = report.SurveyRequest{Wave: rand.Uint64(), SilenceTimeout: m.loaded.SilenceTimeout.Duration()}
+	survey = report.SurveyRequest{Router: router.name, Wave: rand.Uint64(), SilenceTimeout: m.loaded.SilenceTimeout.Duration()}
 	survey.Keys, survey.Position = router.machine.ListSurveyedKeys()
 	return router, router.settings, survey, nil
 }

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 	"pathseal.example/pathseal/internal/report"
 )
 
-// supersededQueryTimeout outlasts the long-poll, which a leader of release 0.2 does not end early.
+// supersededQueryTimeout is the time that the leader gets to end a superseded long-poll.
 const supersededQueryTimeout = time.Second
 
 // gateRequest lists the gates of all of a CA's routers.
@@ -36,6 +37,8 @@ func (r gateRequest) computeWait(cycle time.Duration, probeCount int) time.Durat
 		return 0
 	case r.hasEmergency:
 		return min(model.Cycle(cycle).EmergencyStallTimeout()/4, 250*time.Millisecond)
+	case !slices.ContainsFunc(r.gates, func(gate api.GateQuery) bool { return gate.Probe.Wave != 0 || gate.Silent != "" || gate.FreshOnly }):
+		return min(cycle/6, 3*time.Second) // A new standby is usually all that waits.
 	}
 	return min(cycle/6, max(500*time.Millisecond, time.Duration(probeCount)*2*time.Millisecond), 3*time.Second)
 }
@@ -77,6 +80,7 @@ func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error 
 		request.SilenceTimeout = desired.silenceTimeout
 		request.Wait = desired.computeWait(w.cycle, probeCount)
 		request.Sequence++
+		sentAt, sentEpoch := time.Now(), request.Epoch
 		response, superseded, err := w.queryGates(ctx, request)
 		switch {
 		case err == nil:
@@ -89,6 +93,9 @@ func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error 
 			w.updateSessionAlarm(response.Disconnected)
 			if len(request.Gates) > 0 {
 				apply(ctx, request.Gates, response.Evidence)
+				if !superseded && sentEpoch == response.Epoch { // The leader answers at once for a gate that it takes to be open.
+					w.requests.waitForChange(ctx, request.Wait-time.Since(sentAt))
+				}
 			} else if !superseded {
 				w.requests.waitForChange(ctx, min(w.cycle/2, 30*time.Second))
 			}

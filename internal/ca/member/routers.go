@@ -22,7 +22,8 @@ import (
 func (m *member) reconcileMachines(now time.Time) {
 	common := rollover.Policy{
 		ASN: m.loaded.ASN, Cycle: model.Cycle(m.loaded.Cycle), KeyLifetime: m.loaded.KeyLifetime.Duration(),
-		SilenceTimeout: m.loaded.SilenceTimeout.Duration(), Frozen: m.isFrozen(), Decommissioned: true,
+		ManifestLifetime: m.loaded.ManifestLifetime.Duration(),
+		SilenceTimeout:   m.loaded.SilenceTimeout.Duration(), Frozen: m.isFrozen(), Decommissioned: true,
 		HistoryLimit: min(max(historyBudget/max(len(m.routers), 1), minHistoryLimit), maxHistoryLimit),
 	}
 	for _, router := range m.routers {

@@ -19,10 +19,6 @@ type drainGate struct {
 	previousWaveAt time.Time
 	// drainedAt is when the reporting routers were first confirmed to have drained.
 	drainedAt time.Time
-	// waitUntil suspends the queries of a scheduled gate.
-	waitUntil time.Time
-	// resumedAt is the end of the latest suspendProbes, which may be in the future.
-	resumedAt time.Time
 	// isPaused means that a router signs with the key until its pending switch, so no re-sign can drain it.
 	isPaused bool
 
@@ -32,8 +28,6 @@ type drainGate struct {
 	observedSince, observedAt time.Time
 	// dependentAt is when a router last reported routes under the key.
 	dependentAt time.Time
-	// hasUndetailedDependent means that a router without details reported such routes at observedAt.
-	hasUndetailedDependent bool
 }
 
 // findDrainingRollover returns the rollover whose rules apply to the drain of key, or nil. An emergency has precedence.
@@ -73,7 +67,7 @@ func (m *Machine) pauseDrains(now time.Time) {
 	}
 }
 
-// allowsDrainFallback reports whether routers may end a stalled drain of key by asking for unsigned routes, which they lose
+// allowsDrainFallback reports whether routers may end a stalled drain of key by ignoring the stalled peer's routes, which they lose
 // 1.5 cycles after its revocation. Without an operator's request, only a key that may be stolen or a removed router's justifies that.
 func (m *Machine) allowsDrainFallback(key *Key) bool {
 	return m.needsEarlyRevocation(key) || slices.ContainsFunc(m.listDrainingRollovers(key), m.allowsFallback)
@@ -84,19 +78,21 @@ func (m *Machine) needsEarlyRevocation(key *Key) bool {
 	return key.Retirement.Cause == RetirementSuspected || m.Policy.Decommissioned && !key.isOfRenamedRouter
 }
 
-// generateWave returns the next api.Probe.Wave of key.
-func (m *Machine) generateWave(key *Key) uint64 {
-	if m.needsEarlyRevocation(key) {
-		return api.MarkFallbackWave(m.generateID())
+func (m *Machine) buildDrainQuery(key *Key, now time.Time) api.GateQuery {
+	query := api.GateQuery{Router: m.routerName, Probe: key.drain.probe, AllowsFallback: m.allowsDrainFallback(key)}
+	if key.isOfRenamedRouter && !m.Policy.Decommissioned {
+		query.Router = "" // The name now belongs to another router.
 	}
-	return m.generateID()
+	r := m.findDrainingRollover(key)
+	query.NeedsKnownExtent = !r.Emergency && query.Probe.PreviousWave != 0 && now.Before(m.computeFixedWaitEnd(r))
+	return query
 }
 
-func (m *Machine) needsDrainEvidence(key *Key, now time.Time) bool {
+func (m *Machine) needsDrainEvidence(key *Key) bool {
 	r := m.findDrainingRollover(key)
 	// The router's first answer can tighten key.Retirement, so it must precede a scheduled revocation.
 	awaitsRouter := !m.contact.attempted && m.mayHoldKey()
-	return r != nil && (r.Emergency || !awaitsRouter && !key.drain.isPaused && !now.Before(key.drain.waitUntil))
+	return r != nil && (r.Emergency || !awaitsRouter && !key.drain.isPaused)
 }
 
 func (m *Machine) applyDrainEvidence(key *Key, evidence api.GateEvidence, now time.Time) {
@@ -105,16 +101,11 @@ func (m *Machine) applyDrainEvidence(key *Key, evidence api.GateEvidence, now ti
 	if r == nil {
 		return
 	}
-	mayHideStall := !r.Emergency && m.mayHideStall(r, key, evidence, now)
 	hasProgressed := gate.storeEvidence(evidence, time.Duration(m.Policy.Cycle), now)
 	for _, draining := range m.listDrainingRollovers(key) {
 		m.updateDrainProgress(draining, hasProgressed, now)
 	}
-	evaluateGate := m.evaluateDrainGate
-	if mayHideStall {
-		evaluateGate = m.resetStallTimers
-	}
-	result := evaluateGate(r, key, now)
+	result := m.evaluateDrainGate(r, key, now)
 	if result == "" {
 		return
 	}
@@ -160,7 +151,6 @@ func (g *drainGate) storeEvidence(evidence api.GateEvidence, maxInterruption tim
 			g.observedSince = now
 		}
 		g.observedAt = now
-		g.hasUndetailedDependent = evidence.UndetailedDependentCount > 0
 	}
 	return hasProgressed
 }
@@ -170,18 +160,17 @@ func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string
 	gate := &key.drain
 	evidence := gate.evidence
 	if evidence.IsMajoritySilent() && !r.Emergency {
-		if evidence.HoldoutCount == 0 {
-			gate.waitUntil = now.Add(m.Policy.Cycle.PollInterval()) // See evaluateViewGate.
-		}
 		return ""
 	}
 	if evidence.HoldoutCount == 0 && gate.probe.PreviousWave != 0 && evidence.Quiescent {
 		gate.drainedAt = cmp.Or(gate.drainedAt, gate.previousWaveAt)
-		if end := m.computeFixedWaitEnd(r); needsFixedWait(evidence) && !r.Emergency && now.Before(end) {
-			gate.suspendProbes(end)
+		if evidence.NonReportingCount > 0 && !r.Emergency && now.Before(m.computeFixedWaitEnd(r)) {
 			return ""
 		}
-		return m.classifyDrain(r, evidence, now)
+		return classifyDrain(r, evidence)
+	}
+	if evidence.DependentCount > 0 {
+		gate.drainedAt = time.Time{}
 	}
 	if deadline, result := m.computeDrainDeadline(r, key); evidence.HasMajorityAnswered() && !now.Before(deadline) {
 		return result
@@ -189,65 +178,24 @@ func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string
 	if evidence.HoldoutCount == 0 {
 		// Zero counts alone are no proof, because an update may have been in transit between them.
 		gate.probe.PreviousWave = gate.probe.Wave
-		gate.probe.Wave = m.generateWave(key)
+		gate.probe.Wave = m.generateID()
 		gate.previousWaveAt = now
 	}
 	return ""
 }
 
-// suspendProbes stops the queries until end. Routers discard a wave that is no longer queried, so the gate resumes with a new pair.
-func (g *drainGate) suspendProbes(end time.Time) {
-	g.waitUntil, g.resumedAt = end, end
-	g.probe = api.Probe{}
-}
-
-// mayHideStall reports whether a router of release 0.2 may be about to ask a stalled peer for unsigned routes against the gate's
-// rules, or may have asked while no evidence arrived. It asks after DrainStallTimeout of probes, and then answers zero as after a re-sign.
-func (m *Machine) mayHideStall(r *Rollover, key *Key, evidence api.GateEvidence, now time.Time) bool {
-	gate, stallTimeout := &key.drain, m.Policy.Cycle.DrainStallTimeout()
-	switch probeDuration := now.Sub(clock.SelectLater(r.PhaseStartedAt, gate.resumedAt)); {
-	case m.allowsDrainFallback(key):
-		return false
-	case evidence.UndetailedDependentCount > 0:
-		return probeDuration >= 2*stallTimeout/3
-	default:
-		return probeDuration >= stallTimeout &&
-			(gate.hasUndetailedDependent || evidence.UndetailedCount > 0 && now.Sub(gate.observedAt) >= stallTimeout)
-	}
-}
-
-// resetStallTimers replaces evaluateDrainGate if mayHideStall is true. A router of release 0.2 ends its timer and its request
-// two cycles after the last probe, and the signed routes get half a cycle to return.
-func (m *Machine) resetStallTimers(r *Rollover, key *Key, now time.Time) string {
-	gate := &key.drain
-	if gate.evidence.DependentCount > 0 && !gate.resumedAt.IsZero() && !now.Before(m.computeDrainOverride(r, key)) {
-		return api.DrainOverridden
-	}
-	gate.drainedAt = time.Time{}
-	gate.suspendProbes(now.Add(m.Policy.Cycle.FreshnessLimit() + time.Duration(m.Policy.Cycle)/2))
-	return ""
-}
-
-// needsFixedWait reports whether a router that gives no evidence may drop routes whose re-signs are in
-// transit at the revocation. A skipped router keeps those under a retired key, unless it is of release 0.2.
-func needsFixedWait(evidence api.GateEvidence) bool {
-	return evidence.NonReportingCount > 0 || evidence.SkippedCount > 0 && evidence.DetailedCount < evidence.EnrolledCount
-}
-
 // classifyDrain returns the api.Rollover.DrainResult of a gate without holdouts.
-func (m *Machine) classifyDrain(r *Rollover, evidence api.GateEvidence, now time.Time) string {
-	// A router without details may have answered zero because it has asked a stalled peer for unsigned routes.
-	mayHideStall := evidence.DetailedCount < evidence.EnrolledCount && now.Sub(r.PhaseStartedAt) >= m.Policy.Cycle.DrainStallTimeout()
+func classifyDrain(r *Rollover, evidence api.GateEvidence) string {
 	switch {
 	case evidence.StalledCount > 0:
 		return api.DrainUnsigned
-	case evidence.SkippedCount+evidence.DisconnectedCount > 0 || mayHideStall || evidence.NonReportingCount > 0 && !r.Emergency:
+	case evidence.SkippedCount+evidence.DisconnectedCount > 0 || evidence.NonReportingCount > 0 && !r.Emergency:
 		return api.DrainUnconfirmed
 	}
 	return api.DrainComplete
 }
 
-// computeFixedWaitEnd returns until when a scheduled drain waits for routers that cannot report.
+// computeFixedWaitEnd returns until when a scheduled drain waits in an island of unknown extent.
 func (m *Machine) computeFixedWaitEnd(r *Rollover) time.Time {
 	return r.PhaseStartedAt.Add(m.Policy.Cycle.FreshnessLimit())
 }
@@ -300,7 +248,9 @@ func (m *Machine) updateDrainProgress(r *Rollover, hasProgressed bool, now time.
 		progress.PeakRouteCount = progress.RouteCount
 		r.peakAt = now
 	}
-	if elapsed := now.Sub(r.peakAt).Seconds(); elapsed > 0 {
+	if r.Drain != nil && r.Drain.RouteCount+progress.RouteCount == 0 {
+		progress.RoutesPerSecond = r.Drain.RoutesPerSecond
+	} else if elapsed := now.Sub(r.peakAt).Seconds(); elapsed > 0 {
 		progress.RoutesPerSecond = float64(progress.PeakRouteCount-progress.RouteCount) / elapsed
 	}
 	r.Drain = &progress

@@ -47,7 +47,7 @@ type prediction struct {
 	standby *Key
 	oldSKI  model.SKI
 	oldKey  *Key
-	// isKeyLacking means that some router lacks the new key and may not get it.
+	// isKeyLacking means that a router of the island lacks the new key and may not get it.
 	isKeyLacking bool
 }
 
@@ -58,7 +58,7 @@ func (m *Machine) PredictRollover(input DryRunInput, now time.Time) api.DryRun {
 	standby := m.findKeyInState(api.KeyStandby)
 	if standby != nil && standby.IsAcknowledged() && !discardsStandby(request, standby) {
 		p.standby = standby
-		p.isKeyLacking = !standby.IsInAllViews && !survey.Evidence.IsConfirmedByAll()
+		p.isKeyLacking = survey.Evidence.HoldoutCount > 0 || !survey.Evidence.HasIslands && !survey.Evidence.IsConfirmedByAll()
 	}
 	if key := cmp.Or(m.findSigningKey(), m.findFormerSigningKey()); key != nil {
 		p.oldSKI, p.oldKey = key.SKI, key
@@ -69,7 +69,7 @@ func (m *Machine) PredictRollover(input DryRunInput, now time.Time) api.DryRun {
 	return api.DryRun{
 		Router: m.routerName, Emergency: request.Emergency, OldSKI: p.oldSKI,
 		DependentRouteCount: survey.RouteCount, DependentRouterCount: survey.DependentCount,
-		UncountedRouterCount: survey.UncountedCount + survey.Evidence.NonReportingCount,
+		UncountedRouterCount: survey.UncountedCount + max(survey.Evidence.NonReportingCount-survey.SilentCount, 0),
 		EstimatedSeconds:     (stage + drain + purge).Seconds(),
 		StageSeconds:         stage.Seconds(), DrainSeconds: drain.Seconds(), PurgeSeconds: purge.Seconds(),
 		IsRateMeasured: survey.IsRateMeasured, Risks: p.listRisks(now),
@@ -97,18 +97,20 @@ func (p prediction) estimateStage(now time.Time) time.Duration {
 		delay += p.estimateViewDelay()
 	}
 	switch {
-	case p.Request.Quarantine, !p.isKeyLacking && evidence.NonReportingCount == 0:
+	case p.Request.Quarantine, (!p.isKeyLacking || p.Survey.CutOffCount == 0) && evidence.NonReportingCount == 0:
 		return delay
 	case p.Request.Emergency && p.isStaged(now):
 		return delay
 	case p.Request.Emergency:
 		return max(delay, p.cycle.EmergencyStageTimeout()-age)
-	case p.isKeyLacking && evidence.AwaitedCount > 0 && p.Survey.CutOffCount > 0 && !p.Request.AllowFallback && !p.oldSKI.IsZero():
-		return max(delay, p.cycle.GateOverrideDelay()-age, p.machine.computeExpiryOverride(p.oldKey).Sub(now))
-	case p.isKeyLacking && evidence.CountUnprotected() > 0 && !p.oldSKI.IsZero():
-		return max(delay, p.cycle.GateOverrideDelay()-age)
+	case !p.isKeyLacking || p.Survey.CutOffCount == 0 || p.Request.AllowFallback || !p.machine.hasUsableKey():
+		return max(delay, p.cycle.FreshnessLimit()-age)
 	}
-	return max(delay, p.cycle.FreshnessLimit()-age)
+	wait := p.machine.computeStageOverride(now.Add(-age)).Sub(now)
+	if p.Survey.SilentCount == p.Survey.CutOffCount {
+		wait = min(wait, p.machine.Policy.ManifestLifetime-age)
+	}
+	return max(delay, wait)
 }
 
 func (p prediction) isStaged(now time.Time) bool {
@@ -120,32 +122,25 @@ func (p prediction) skipsDrain() bool {
 	return p.Request.Quarantine || p.Request.Emergency && (p.SignerError != nil || isFormerKey)
 }
 
-// hasSilentHoldout reports whether a router is cut off, but has not been so for long enough to be skipped.
-func (p prediction) hasSilentHoldout() bool {
-	return p.Survey.CutOffCount > p.Survey.Evidence.SkippedCount
-}
-
 func (p prediction) estimateDrain() time.Duration {
 	duration := convertSeconds(p.Survey.ResignSeconds) + 2*p.WaveTime
 	silenceTimeout := p.machine.Policy.SilenceTimeout
 	switch {
 	case p.skipsDrain():
 		return 0
-	case p.Request.Emergency && p.hasSilentHoldout():
+	case p.Request.Emergency && p.Survey.DrainWait > 0:
 		return min(duration+max(p.cycle.EmergencyStallTimeout(), silenceTimeout), p.cycle.EmergencyDrainTimeout())
 	case p.Request.Emergency:
 		return min(duration, p.cycle.EmergencyDrainTimeout())
-	case p.hasSilentHoldout():
-		return max(duration, p.cycle.FreshnessLimit(), silenceTimeout)
-	case needsFixedWait(p.Survey.Evidence):
+	case p.Survey.DrainWait > 0 || p.Survey.Evidence.NonReportingCount > 0:
 		return max(duration, p.cycle.FreshnessLimit())
 	}
 	return duration
 }
 
 func (p prediction) estimatePurge() time.Duration {
-	if p.Request.Emergency && p.hasSilentHoldout() || !p.Request.Emergency && p.Survey.Evidence.NonReportingCount > 0 {
-		return p.cycle.FreshnessLimit()
+	if p.Request.Emergency {
+		return max(p.estimateViewDelay(), p.Survey.PurgeWait)
 	}
 	return p.estimateViewDelay()
 }
@@ -161,9 +156,9 @@ func (p prediction) listRisks(now time.Time) []api.Risk {
 		}
 	}
 	signerEffect := "the rollover would wait for it"
-	cutOffEffect := "they cannot confirm the drain, and the switch would wait for those that lack the new key and carry routes"
+	cutOffEffect := "they cannot confirm the drain, and the switch would wait for those that lack the new key"
 	if p.Request.AllowFallback {
-		cutOffEffect = "they cannot confirm the drain, and carry routes unsigned if they lack the new key"
+		cutOffEffect = "they cannot confirm the drain, and may lose routes if they lack the new key"
 	}
 	if isEmergency {
 		signerEffect = "it would get no new key and may keep signing with the revoked one"
@@ -185,11 +180,6 @@ func (p prediction) listRisks(now time.Time) []api.Risk {
 	addRisk(earlyRevocation != "", api.RiskNoDrain, earlyRevocation, nil, 0)
 	addRisk(isEmergency && !p.skipsDrain() && survey.StalledCount > 0, api.RiskStalledSession,
 		"BGP sessions are stalled, so the key may be revoked before the re-signs have passed them", survey.Stalled, survey.StalledCount)
-
-	mayBecomeUnsigned := p.isKeyLacking || isUnstaged || earlyRevocation != "" || survey.CutOffCount > 0
-	addRisk(mayBecomeUnsigned && evidence.CountUnprotected() > 0, api.RiskNoFallback,
-		"routes may become unsigned, and routers reject unsigned routes, cannot ask for them, or have not said",
-		evidence.Unprotected, evidence.CountUnprotected())
 	return risks
 }
 

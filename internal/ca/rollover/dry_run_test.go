@@ -13,31 +13,34 @@ import (
 func TestPredictionGivesTheWaitsAndRisksOfEachCase(t *testing.T) {
 	scheduled, emergency := api.RolloverRequest{}, api.RolloverRequest{Emergency: true}
 	healthy := api.Survey{Evidence: createOpenEvidence(), ResignSeconds: 20}
-	strict, external, slow := healthy, healthy, healthy
-	strict.Evidence.ProtectedCount = 8
+	external, slow, silentElsewhere := healthy, healthy, healthy
+	silentElsewhere.PurgeWait = testCycle
 	external.Evidence.NonReportingCount, external.Evidence.DisconnectedCount = 1, 1
 	slow.ResignSeconds = 400
 	stalled := healthy
 	stalled.StalledCount = 1
-	cutOff := api.Survey{Evidence: *createCutOffEvidence(8), CutOffCount: 1}
+	cutOff := api.Survey{Evidence: *createCutOffEvidence(), CutOffCount: 1, SilentCount: 1, DrainWait: testCycle}
+	stale := api.Survey{Evidence: *createHoldoutEvidence(), CutOffCount: 1}
 	for name, test := range map[string]struct {
 		input    DryRunInput
 		duration time.Duration
 		risks    []string
 	}{
-		"healthy":                 {DryRunInput{Request: scheduled, Survey: healthy}, 20 * time.Second, nil},
-		"strict but all have key": {DryRunInput{Request: scheduled, Survey: strict}, 20 * time.Second, nil},
-		"external router":         {DryRunInput{Request: scheduled, Survey: external}, 6 * testCycle, []string{api.RiskNoRTRSession}},
-		"slow emergency":          {DryRunInput{Request: emergency, Survey: slow}, testCycle / 2, []string{api.RiskNoDrain}},
-		"stalled session":         {DryRunInput{Request: scheduled, Survey: stalled}, 20 * time.Second, nil},
-		"stalled emergency":       {DryRunInput{Request: emergency, Survey: stalled}, 20 * time.Second, []string{api.RiskStalledSession}},
-		"new key, cut off and strict": {
+		"healthy":                   {DryRunInput{Request: scheduled, Survey: healthy}, 20 * time.Second, nil},
+		"silent router elsewhere":   {DryRunInput{Request: scheduled, Survey: silentElsewhere}, 20 * time.Second, nil},
+		"the same, in an emergency": {DryRunInput{Request: emergency, Survey: silentElsewhere}, 20*time.Second + testCycle, nil},
+		"stale router":              {DryRunInput{Request: scheduled, Survey: stale}, CertificateLifetime - day, []string{api.RiskCutOffRouters}},
+		"external router":           {DryRunInput{Request: scheduled, Survey: external}, 4 * testCycle, []string{api.RiskNoRTRSession}},
+		"slow emergency":            {DryRunInput{Request: emergency, Survey: slow}, testCycle / 2, []string{api.RiskNoDrain}},
+		"stalled session":           {DryRunInput{Request: scheduled, Survey: stalled}, 20 * time.Second, nil},
+		"stalled emergency":         {DryRunInput{Request: emergency, Survey: stalled}, 20 * time.Second, []string{api.RiskStalledSession}},
+		"new key, silent router": {
 			DryRunInput{Request: api.RolloverRequest{AllKeys: true}, Survey: cutOff},
-			144 * testCycle, []string{api.RiskCutOffRouters, api.RiskNoFallback},
+			7*day + 2*testCycle, []string{api.RiskCutOffRouters},
 		},
 		"unreachable signer": {
-			DryRunInput{Request: emergency, Survey: strict, SignerError: errors.New("timeout")},
-			0, []string{api.RiskUnreachableSigner, api.RiskNoDrain, api.RiskNoFallback},
+			DryRunInput{Request: emergency, Survey: healthy, SignerError: errors.New("timeout")},
+			0, []string{api.RiskUnreachableSigner, api.RiskNoDrain},
 		},
 	} {
 		h := newHarness(t)

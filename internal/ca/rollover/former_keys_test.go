@@ -72,7 +72,7 @@ func startHeldRenaming(t *testing.T, former *harness) *harness {
 	h := &harness{
 		Machine: NewMachine("r2", State{}, testPolicy, nil), t: t, now: former.now, lastID: 1000, position: model.Position{Epoch: 1},
 		repository: ReadBack{RevokedSerials: map[string]bool{}}, router: former.router,
-		blockedPhase: api.PhaseStage, blockedEvidence: createAwaitedEvidence(),
+		blockedPhase: api.PhaseStage, blockedEvidence: createCutOffEvidence(),
 	}
 	h.Machine.generateID = h.generateID
 	h.Recover(h.repository, h.now)
@@ -116,7 +116,7 @@ func TestDrainOfARouterThatIsEnrolledAgainStartsWithItsSwitch(t *testing.T) {
 	h.runSteps()
 	require.True(t, h.isProbed(ski))
 	h.Policy.Decommissioned = false
-	h.blockedPhase, h.blockedEvidence = api.PhaseStage, createAwaitedEvidence()
+	h.blockedPhase, h.blockedEvidence = api.PhaseStage, createCutOffEvidence()
 	h.runFor(5*testCycle, testCycle)
 	require.False(t, h.isProbed(ski))
 

@@ -19,34 +19,45 @@ func (m *Machine) ListGates(now time.Time) []api.GateQuery {
 	var gates []api.GateQuery
 	for _, key := range m.Keys {
 		switch probe := &key.drain.probe; {
-		case m.needsStageEvidence(key, now) && !now.Before(key.waitUntil):
-			gates = append(gates, api.GateQuery{Position: key.Position, Emergency: m.isEmergencyStaging(), Signer: m.getQuerySigner(key)})
-		case key.isRetired() && m.needsDrainEvidence(key, now):
-			if probe.Wave == 0 || probe.HasFallbackWave() != m.needsEarlyRevocation(key) {
-				*probe = api.Probe{Key: model.KeyID{ASN: key.ASN, SKI: key.SKI}, Wave: m.generateWave(key)}
+		case m.needsStageEvidence(key, now):
+			gates = append(gates, m.buildStageQuery(key, now))
+		case key.isRetired() && m.needsDrainEvidence(key):
+			if probe.Wave == 0 {
+				*probe = api.Probe{Key: model.KeyID{ASN: key.ASN, SKI: key.SKI}, Wave: m.generateID()}
 			}
 			probe.Emergency = slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool { return r.Emergency && r.Phase == api.PhaseDrain })
-			gates = append(gates, api.GateQuery{Probe: *probe, AllowsFallback: m.allowsDrainFallback(key)})
+			gates = append(gates, m.buildDrainQuery(key, now))
 		}
 	}
 	for _, r := range m.Rollovers {
-		if r.Phase == api.PhasePurge && !now.Before(r.waitUntil) {
-			gates = append(gates, api.GateQuery{Position: r.RevocationPosition, FreshOnly: true, Emergency: r.Emergency})
+		if r.Phase == api.PhasePurge {
+			gates = append(gates, m.buildPurgeQuery(r))
 		}
 	}
 	return gates
 }
 
-func (m *Machine) isEmergencyStaging() bool {
-	return slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool { return r.Emergency && r.Phase == api.PhaseStage })
+func (m *Machine) buildStageQuery(standby *Key, now time.Time) api.GateQuery {
+	query := api.GateQuery{Router: m.routerName, Position: standby.Position, NeedsKnownExtent: now.Before(m.computeStageDeadline(standby))}
+	switch r := m.findRolloverInPhase(api.PhaseStage); {
+	case r == nil:
+	case !m.awaitsWholeIsland(r):
+		query.Emergency = r.Emergency
+	case now.Before(m.computeViewExpiry(standby)):
+		query.Silent = api.SilentAwaited
+	default:
+		query.Silent = api.SilentSkipped
+	}
+	return query
 }
 
-// getQuerySigner returns the api.GateQuery.Signer of the stage gate of standby.
-func (m *Machine) getQuerySigner(standby *Key) string {
-	if r := m.findRolloverInPhase(api.PhaseStage); r != nil && m.needsFallbackEvidence(r, standby) && !m.allowsFallback(r) {
-		return m.routerName
+// buildPurgeQuery covers the federation for an emergency, because a thief can use the key in any island.
+func (m *Machine) buildPurgeQuery(r *Rollover) api.GateQuery {
+	query := api.GateQuery{Position: r.RevocationPosition, FreshOnly: true, Emergency: r.Emergency}
+	if !r.Emergency {
+		query.Router = m.routerName
 	}
-	return ""
+	return query
 }
 
 // allowsFallback reports whether r, or a request that is queued behind it, has AllowFallback.
@@ -65,14 +76,14 @@ func (m *Machine) ApplyEvidence(query api.GateQuery, evidence api.GateEvidence, 
 		}
 	case query.FreshOnly:
 		for _, r := range m.Rollovers {
-			if r.Phase == api.PhasePurge && r.RevocationPosition == query.Position {
-				m.applyPurgeEvidence(r, evidence, now)
+			if r.Phase == api.PhasePurge && m.buildPurgeQuery(r) == query {
+				m.applyPurgeEvidence(r, query, evidence, now)
 			}
 		}
 	default:
 		key := m.findKeyInState(api.KeyStandby)
-		if key != nil && key.Position == query.Position && query.Signer == m.getQuerySigner(key) && m.needsStageEvidence(key, now) {
-			m.applyStageEvidence(key, evidence, now)
+		if key != nil && m.needsStageEvidence(key, now) && m.buildStageQuery(key, now) == query {
+			m.applyStageEvidence(key, query, evidence, now)
 		}
 	}
 }
@@ -88,6 +99,11 @@ func (m *Machine) computeStageDeadline(key *Key) time.Time {
 	return key.AcknowledgedAt.Add(m.Policy.Cycle.FreshnessLimit())
 }
 
+// computeViewExpiry returns the time from which any view that lacks key has lost this CA's keys with their manifest.
+func (m *Machine) computeViewExpiry(key *Key) time.Time {
+	return key.AcknowledgedAt.Add(m.Policy.ManifestLifetime)
+}
+
 // computePurgeDeadline returns the time from which any view that lacks r's revocations is stale.
 func (m *Machine) computePurgeDeadline(r *Rollover) time.Time {
 	return r.PhaseStartedAt.Add(m.Policy.Cycle.FreshnessLimit())
@@ -99,21 +115,23 @@ func (m *Machine) isStaged(key *Key, now time.Time) bool {
 
 func (m *Machine) isStageGateOpen(r *Rollover, standby *Key, now time.Time) bool {
 	// A scheduled rollover confirms recent evidence: a router that was skipped may be back.
-	isUrgent := r.Actor == ActorRecovery && !m.needsFallbackEvidence(r, standby) || !r.StageDeadline.IsZero()
+	isUrgent := r.Actor == ActorRecovery && !m.awaitsWholeIsland(r) || !r.StageDeadline.IsZero()
 	return isUrgent && m.isStaged(standby, now) || r.stagedPosition == standby.Position ||
 		!now.Before(m.computeStageGateDeadline(r, standby))
 }
 
 // computeStageGateDeadline returns when r's stage gate opens without evidence.
 func (m *Machine) computeStageGateDeadline(r *Rollover, standby *Key) time.Time {
-	if !m.needsFallbackEvidence(r, standby) {
+	if !m.awaitsWholeIsland(r) {
 		return cmp.Or(r.StageDeadline, m.computeStageDeadline(standby))
 	}
-	deadline := standby.AcknowledgedAt.Add(m.Policy.Cycle.GateOverrideDelay())
-	if r.evidence.AwaitedCount > 0 || r.evidenceAt.IsZero() && !m.allowsFallback(r) {
-		return clock.SelectLater(deadline, m.computeExpiryOverride(m.findDeliveredKey()))
-	}
-	return deadline
+	// Evidence gets time to arrive even for an old standby.
+	return clock.SelectLater(m.computeStageOverride(standby.AcknowledgedAt), r.PhaseStartedAt.Add(m.Policy.Cycle.PollInterval()))
+}
+
+// computeStageOverride returns until when the routers that lack a key of publishedAt hold a scheduled switch.
+func (m *Machine) computeStageOverride(publishedAt time.Time) time.Time {
+	return clock.SelectLater(publishedAt.Add(m.Policy.Cycle.GateOverrideDelay()), m.computeExpiryOverride(m.findDeliveredKey()))
 }
 
 // computeExpiryOverride returns until when a gate keeps key in use. Its expiry would cost its routes at every router.
@@ -121,22 +139,16 @@ func (m *Machine) computeExpiryOverride(key *Key) time.Time {
 	return key.ExpiresAt.Add(-m.Policy.Cycle.GateOverrideDelay())
 }
 
-// needsFallbackEvidence reports whether r may switch to standby only if that costs no router a route in the unsigned fallback.
-// A rollover that gives the router a usable key does not wait, because its routes are unsigned meanwhile.
-func (m *Machine) needsFallbackEvidence(r *Rollover, standby *Key) bool {
-	return !standby.IsInAllViews && m.hasUsableKey() && r.StageDeadline.IsZero()
+// awaitsWholeIsland reports whether r's switch needs every router of the island to confirm the key. A rollover
+// that gives the router a usable key waits at most two cycles, because its routes are unsigned meanwhile.
+func (m *Machine) awaitsWholeIsland(r *Rollover) bool {
+	return m.hasUsableKey() && r.StageDeadline.IsZero() && !m.allowsFallback(r)
 }
 
 // hasUsableKey reports whether the key that the router last reported is unrevoked and certified for its ASN.
 func (m *Machine) hasUsableKey() bool {
 	key := m.findDeliveredKey()
 	return key != nil && key.isUnrevoked() && key.ASN == m.Policy.ASN
-}
-
-// awaitsFallback reports whether r's latest evidence has a router that lacks standby and carries signed routes. A router that
-// seems dead counts too while the fallback does not protect every router.
-func (m *Machine) awaitsFallback(r *Rollover, standby *Key) bool {
-	return m.needsFallbackEvidence(r, standby) && r.evidence.AwaitedCount+r.evidence.CountUnprotected() > 0
 }
 
 func (m *Machine) needsStageEvidence(key *Key, now time.Time) bool {
@@ -147,48 +159,25 @@ func (m *Machine) needsStageEvidence(key *Key, now time.Time) bool {
 	return !m.isStaged(key, now) || r != nil && !m.isStageGateOpen(r, key, now)
 }
 
-func (m *Machine) applyStageEvidence(key *Key, evidence api.GateEvidence, now time.Time) {
-	key.IsInAllViews = key.IsInAllViews || evidence.IsConfirmedByAll()
-	isOpen := m.evaluateViewGate(evidence, false, &key.waitUntil, now)
+func (m *Machine) applyStageEvidence(key *Key, query api.GateQuery, evidence api.GateEvidence, now time.Time) {
+	if evidence.HoldoutCount == 0 && !evidence.IsMajoritySilent() {
+		m.confirmedPosition = key.Position
+	}
+	isOpen := evidence.IsOpen(query)
 	if isOpen && key.StagedAt.IsZero() {
 		key.StagedAt = now
 	}
-	r := m.findRolloverInPhase(api.PhaseStage)
-	if r == nil {
-		return
-	}
-	r.storeEvidence(evidence, now)
-	switch {
-	case m.awaitsFallback(r, key):
-		if evidence.HoldoutCount == 0 {
-			key.waitUntil = now.Add(m.Policy.Cycle.PollInterval()) // See evaluateViewGate.
+	if r := m.findRolloverInPhase(api.PhaseStage); r != nil {
+		r.storeEvidence(evidence, now)
+		if isOpen {
+			r.stagedPosition = key.Position
 		}
-	case isOpen || !now.Before(m.computeStageDeadline(key)):
-		r.stagedPosition = key.Position
 	}
 }
 
-func (m *Machine) applyPurgeEvidence(r *Rollover, evidence api.GateEvidence, now time.Time) {
+func (m *Machine) applyPurgeEvidence(r *Rollover, query api.GateQuery, evidence api.GateEvidence, now time.Time) {
 	r.storeEvidence(evidence, now)
-	switch {
-	case !m.evaluateViewGate(evidence, r.Emergency, &r.waitUntil, now):
-	case r.Emergency && m.awaitsStopCommand():
-		r.waitUntil = now.Add(m.Policy.Cycle.PollInterval())
-	default:
+	if evidence.IsOpen(query) && (!r.Emergency || !m.awaitsStopCommand()) {
 		m.finishPurge(r, now)
 	}
-}
-
-// evaluateViewGate reports whether evidence opens a stage or purge gate before its deadline.
-// The repository answers at once for a gate without holdouts, so if such a gate stays closed,
-// *waitUntil is set to the time of the next query.
-func (m *Machine) evaluateViewGate(evidence api.GateEvidence, ignoreNonReporting bool, waitUntil *time.Time, now time.Time) bool {
-	if evidence.HoldoutCount > 0 {
-		return false
-	}
-	if evidence.IsMajoritySilent() || evidence.NonReportingCount > 0 && !ignoreNonReporting {
-		*waitUntil = now.Add(m.Policy.Cycle.PollInterval())
-		return false
-	}
-	return true
 }

@@ -29,8 +29,7 @@ func (h *harness) checkPhaseDuration(id, phase string, duration time.Duration) {
 }
 
 func TestHoldoutWithoutRoutesDelaysAScheduledGateBoundedly(t *testing.T) {
-	for phase, duration := range map[string]time.Duration{api.PhaseStage: 2 * testCycle, api.PhaseDrain: 3 * testCycle,
-		api.PhasePurge: 2 * testCycle} {
+	for phase, duration := range map[string]time.Duration{api.PhaseDrain: 3 * testCycle, api.PhasePurge: 2 * testCycle} {
 		h := newHarness(t)
 		h.blockedEvidence = createHoldoutEvidence()
 		id := h.holdInPhase(phase)
@@ -135,46 +134,103 @@ func TestRouterWithoutTheKeyInItsViewCompletesTheSwitch(t *testing.T) {
 	require.Equal(t, api.SwitchUnsigned, h.GetRollover(id, h.now).SwitchResult)
 }
 
-// createCutOffEvidence returns the evidence of a stage gate that has skipped one of nine routers.
-func createCutOffEvidence(protectedCount int) *api.GateEvidence {
+// createCutOffEvidence returns the evidence of an island in which one of nine routers runs, and has been silent for two cycles.
+func createCutOffEvidence() *api.GateEvidence {
 	evidence := createOpenEvidence()
-	evidence.SkippedCount, evidence.ReportedCount, evidence.ConfirmedCount = 1, 8, 8
-	evidence.ProtectedCount = protectedCount
+	evidence.HoldoutCount, evidence.SilentCount, evidence.ReportedCount, evidence.ConfirmedCount = 1, 1, 8, 8
+	evidence.Holdouts = []api.Holdout{{ASN: 64501, Router: "border"}}
 	return &evidence
 }
 
-func TestStageGateWaitsForACutOffRouterUntilTheOverrideIfAnyIsUnprotected(t *testing.T) {
-	for _, protectedCount := range []int{8, 0} { // A replica of release 0.2 counts none.
-		h := newHarness(t)
-		h.blockedEvidence = createCutOffEvidence(protectedCount)
-		id := h.holdInPhase(api.PhaseStage)
-		require.Equal(t, api.WaitNoFallback, h.GetRollover(id, h.now).WaitCause)
-		h.restartFrom(h.copyDisk())
-		h.checkPhaseDuration(id, api.PhaseStage, 144*testCycle)
-		require.Equal(t, 1, h.countEvents(api.EventGateOverridden))
-	}
+func TestStageGateWaitsForASilentRouterUntilItsViewHasExpired(t *testing.T) {
+	h := newHarness(t)
+	h.blockedEvidence = createCutOffEvidence()
+	id := h.holdInPhase(api.PhaseStage)
+	h.restartFrom(h.copyDisk())
+	require.WithinDuration(t, h.now.Add(7*day), h.GetRollover(id, h.now).Deadline, time.Second)
+	h.runFor(7*day-testCycle, day)
+	require.Contains(t, h.FindHeldRollover(h.now).WaitReason, "border of AS64501")
+	h.checkPhaseDuration(id, api.PhaseStage, testCycle)
+	require.Zero(t, h.countEvents(api.EventGateOverridden))
 }
 
-func TestUnprotectedRouterDelaysNeitherAConfirmedStandbyNorAnEmergency(t *testing.T) {
+func TestStageGateWaitsForEverySilentRouterOfAnEarlierLeader(t *testing.T) {
 	h := newHarness(t)
-	h.runFor(2*testCycle, testCycle)
-	h.blockedPhase = api.PhaseStage
-	h.blockedEvidence = createCutOffEvidence(8)
+	h.blockedEvidence = &api.GateEvidence{EnrolledCount: 9, ReportedCount: 8, ConfirmedCount: 8, SkippedCount: 1}
+	id := h.holdInPhase(api.PhaseStage)
+	h.runFor(10*testCycle, testCycle)
+	h.checkPhase(id, api.PhaseStage)
+	h.blockedEvidence.ConfirmedCount = 9
+	h.runSteps()
+	h.checkPhase(id, api.PhaseDone)
+}
+
+func TestSilentRouterDelaysNeitherAnOldStandbyNorAnEmergency(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(7*day, day)
+	h.blockedPhase, h.blockedEvidence = api.PhaseStage, createCutOffEvidence()
 	h.checkPhase(h.startRequest(api.RolloverRequest{}), api.PhaseDone)
 	h.checkPhase(h.startRequest(api.RolloverRequest{}), api.PhaseStage)
 	h.checkPhase(h.startRequest(api.RolloverRequest{Emergency: true}), api.PhaseDone)
 	require.Zero(t, h.countEvents(api.EventGateOverridden))
 }
 
-func TestSkippedRouterOfUnknownReleaseGetsTheFixedWait(t *testing.T) {
+func TestRouterWithoutAUsableKeyWaitsAtMostTwoCycles(t *testing.T) {
 	h := newHarness(t)
-	h.blockedEvidence = createCutOffEvidence(8)
-	h.blockedEvidence.DetailedCount = 8
-	id := h.holdInPhase(api.PhaseDrain)
-	h.runFor(testCycle, testCycle)
+	h.startRequest(api.RolloverRequest{Emergency: true, Quarantine: true})
+	h.blockedEvidence = createHoldoutEvidence()
+	h.checkPhaseDuration(h.holdInPhase(api.PhaseStage), api.PhaseStage, 2*testCycle)
+	require.Zero(t, h.countEvents(api.EventGateOverridden))
+}
+
+func TestEmergencyOnARouterWithoutAKeyIsQueriedAtOnceAndNamesItsWait(t *testing.T) {
+	h := newHarness(t)
+	h.startRequest(api.RolloverRequest{Emergency: true, Quarantine: true})
+	h.nonReportingCount = 1
+	h.startRequest(api.RolloverRequest{})
+	h.runFor(4*time.Second, time.Second)
+	id := h.startRequest(api.RolloverRequest{Emergency: true})
 	require.Equal(t, api.WaitNonReporting, h.GetRollover(id, h.now).WaitCause)
-	h.checkPhaseDuration(id, api.PhaseDrain, testCycle)
-	require.Equal(t, api.DrainUnconfirmed, h.GetRollover(id, h.now).DrainResult)
+	h.nonReportingCount = 0
+	h.runSteps()
+	h.checkPhase(id, api.PhaseDone)
+}
+
+func TestFixedWaitOfADrainEndsOnceTheIslandsExtentIsKnown(t *testing.T) {
+	for _, becomesKnown := range []bool{false, true} {
+		h := newHarness(t)
+		h.nonReportingCount = 1
+		h.runFor(2*testCycle, testCycle)
+		id := h.startRequest(api.RolloverRequest{})
+		h.runFor(testCycle, testCycle)
+		require.Equal(t, api.WaitNonReporting, h.GetRollover(id, h.now).WaitCause)
+		if becomesKnown {
+			h.nonReportingCount = 0
+			h.runSteps()
+			require.Equal(t, api.DrainComplete, h.GetRollover(id, h.now).DrainResult)
+		} else {
+			h.checkPhaseDuration(id, api.PhaseDrain, testCycle)
+			require.Equal(t, api.DrainUnconfirmed, h.GetRollover(id, h.now).DrainResult)
+		}
+	}
+}
+
+func TestDrainShowsItsOverrideOnlyOnceItHasStalled(t *testing.T) {
+	h := newHarness(t)
+	h.Policy.SilenceTimeout = 210 * time.Second
+	id := h.holdInPhase(api.PhaseDrain)
+	h.runFor(209*time.Second, 10*time.Second)
+	require.Zero(t, h.GetRollover(id, h.now).Deadline)
+	h.runFor(2*time.Second, time.Second)
+	require.WithinDuration(t, testStart.Add(CertificateLifetime-day), h.GetRollover(id, h.now).Deadline, time.Minute)
+}
+
+func TestDrainThatOnlySilentRoutersHoldShowsWhenTheyAreSkipped(t *testing.T) {
+	h := newHarness(t)
+	h.blockedEvidence = createCutOffEvidence()
+	h.blockedEvidence.SilentWait = testCycle
+	id := h.holdInPhase(api.PhaseDrain)
+	require.WithinDuration(t, h.now.Add(2*testCycle), h.GetRollover(id, h.now).Deadline, time.Second)
 }
 
 func TestScheduledDrainIsUnconfirmedWhileARouterCannotReport(t *testing.T) {
@@ -204,41 +260,21 @@ func TestEmergencyStallLastsTheHoldTimeFromTheLastSentOutput(t *testing.T) {
 	}
 }
 
-// createAwaitedEvidence is createCutOffEvidence for a router that carries routes.
-func createAwaitedEvidence() *api.GateEvidence {
-	evidence := createCutOffEvidence(9)
-	evidence.AwaitedCount, evidence.Awaited = 1, []api.Holdout{{ASN: 64501, Router: "border"}}
-	return evidence
-}
-
-func TestStageGateWaitsBeyondTheOverrideForARouterThatCarriesRoutes(t *testing.T) {
+func TestStageGateWaitsForAReportingRouterUntilTheOldCertificateNearsItsExpiry(t *testing.T) {
 	h := newHarness(t)
-	h.blockedEvidence = createAwaitedEvidence()
+	h.blockedEvidence = createHoldoutEvidence()
 	id := h.holdInPhase(api.PhaseStage)
 	h.runFor(200*testCycle, testCycle)
 	h.restartFrom(h.copyDisk())
-	h.runFor(testCycle, testCycle)
-	h.checkPhase(id, api.PhaseStage)
-	require.Contains(t, h.FindHeldRollover(h.now).WaitReason, "border of AS64501")
-
-	h.blockedEvidence = createCutOffEvidence(9)
-	h.runFor(testCycle, testCycle)
-	h.checkPhase(id, api.PhaseDone)
-	require.Zero(t, h.countEvents(api.EventGateOverridden))
-}
-
-func TestStageGateIsOverriddenBeforeTheOldCertificateExpires(t *testing.T) {
-	h := newHarness(t)
-	h.blockedEvidence = createAwaitedEvidence()
-	id := h.holdInPhase(api.PhaseStage)
-	h.runFor(CertificateLifetime-day-testCycle, day)
+	h.runFor(CertificateLifetime-day-201*testCycle, day)
+	require.Contains(t, h.FindHeldRollover(h.now).WaitReason, "r9")
 	h.checkPhaseDuration(id, api.PhaseStage, testCycle)
 	require.True(t, h.GetRollover(id, h.now).Overridden)
 }
 
 func TestAllowFallbackReleasesAHeldRolloverAndNoLaterOne(t *testing.T) {
 	h := newHarness(t)
-	h.blockedEvidence = createAwaitedEvidence()
+	h.blockedEvidence = createCutOffEvidence()
 	held := h.holdInPhase(api.PhaseStage)
 	requested := h.startRequest(api.RolloverRequest{AllowFallback: true})
 	h.runFor(testCycle, testCycle/10)
@@ -249,17 +285,8 @@ func TestAllowFallbackReleasesAHeldRolloverAndNoLaterOne(t *testing.T) {
 	h.checkPhase(later, api.PhaseStage)
 }
 
-func TestDeadRouterDoesNotOverrideTheGateOfAnOldStandby(t *testing.T) {
-	h := newHarness(t)
-	h.blockedPhase, h.blockedEvidence = api.PhaseStage, createCutOffEvidence(8)
-	h.startRequest(api.RolloverRequest{})
-	h.runFor(2*day, day)
-	h.checkPhase(h.startRequest(api.RolloverRequest{}), api.PhaseDone)
-	require.Zero(t, h.countEvents(api.EventGateOverridden))
-}
-
 func TestRouterThatIsEnrolledAgainWithItsKeyWaitsForACutOffRouter(t *testing.T) {
-	for _, evidence := range []*api.GateEvidence{createAwaitedEvidence(), createCutOffEvidence(8)} {
+	for _, evidence := range []*api.GateEvidence{createHoldoutEvidence(), createCutOffEvidence()} {
 		h := newHarness(t)
 		oldSKI := h.router.SigningSKI
 		h.Policy.Decommissioned = true

@@ -18,7 +18,7 @@ const (
 
 var (
 	testStart  = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	testPolicy = Policy{ASN: testASN, Cycle: model.Cycle(testCycle), KeyLifetime: 30 * day, HistoryLimit: 16}
+	testPolicy = Policy{ASN: testASN, Cycle: model.Cycle(testCycle), KeyLifetime: 30 * day, ManifestLifetime: 7 * day, HistoryLimit: 16}
 )
 
 func createMaterial(id uint64, now time.Time) Material {
@@ -155,9 +155,9 @@ func (h *harness) publishKeys() {
 	}
 }
 
-// createOpenEvidence returns the evidence of nine reporting routers that pass a gate and can use the fallback.
+// createOpenEvidence returns the evidence of nine reporting routers that pass a gate.
 func createOpenEvidence() api.GateEvidence {
-	return api.GateEvidence{Quiescent: true, EnrolledCount: 9, ReportedCount: 9, AnsweredCount: 9, DetailedCount: 9, ProtectedCount: 9}
+	return api.GateEvidence{Quiescent: true, EnrolledCount: 9, ReportedCount: 9, AnsweredCount: 9, HasIslands: true}
 }
 
 func (h *harness) answerGates() {
@@ -180,8 +180,9 @@ func (h *harness) answerGates() {
 			evidence.Holdouts = []api.Holdout{{Router: "r9"}}
 			evidence.DependentCount, evidence.RouteCount = 1, 7
 		}
-		if gate.Signer == "" {
-			evidence.AwaitedCount, evidence.Awaited = 0, nil
+		if gate.Silent != api.SilentAwaited && evidence.SilentCount > 0 && evidence.SilentWait == 0 {
+			evidence.Skipped, evidence.SkippedCount = evidence.Holdouts, evidence.HoldoutCount
+			evidence.Holdouts, evidence.HoldoutCount, evidence.SilentCount = nil, 0, 0
 		}
 		h.ApplyEvidence(gate, evidence, h.now)
 	}

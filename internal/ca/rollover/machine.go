@@ -29,6 +29,8 @@ type Policy struct {
 	ASN         uint32
 	Cycle       model.Cycle
 	KeyLifetime time.Duration
+	// ManifestLifetime is the validity of the CA's manifests.
+	ManifestLifetime time.Duration
 	// SilenceTimeout is the federation's longest BGP hold time plus restart time.
 	SilenceTimeout time.Duration
 	// HistoryLimit is how many finished rollovers, and how many revoked keys, the State keeps.
@@ -53,6 +55,8 @@ type Machine struct {
 	events     []api.KeyEvent
 	recovered  bool
 	contact    routerContact
+	// confirmedPosition is that of the last standby whose stage gate had no holdout.
+	confirmedPosition model.Position
 	// hasIssueFailed means that the last attempt to create a standby failed.
 	hasIssueFailed    bool
 	stopAttemptedSKIs []model.SKI
@@ -179,7 +183,6 @@ func (m *Machine) AcknowledgeKey(ski model.SKI, revoked bool, position model.Pos
 	key.Position = position
 	key.AcknowledgedAt = now
 	key.StagedAt = time.Time{}
-	key.IsInAllViews = false
 	if !revoked {
 		key.PublishedAt = cmp.Or(key.PublishedAt, now)
 		m.recordKeyEvent(api.EventPublicationAcknowledged, key, now)

@@ -100,11 +100,11 @@ func TestDowntimeDoesNotOverrideAGate(t *testing.T) {
 	h.checkPhase(id, api.PhaseDrain)
 }
 
-func TestNonReportingRoutersGetTwoCyclesPerGate(t *testing.T) {
+func TestIslandOfUnknownExtentGetsTwoCyclesForStageAndDrain(t *testing.T) {
 	h := newHarness(t)
 	h.nonReportingCount = 1
 	id := h.startRequest(api.RolloverRequest{AllKeys: true})
-	for _, phase := range []string{api.PhaseStage, api.PhaseDrain, api.PhasePurge} {
+	for _, phase := range []string{api.PhaseStage, api.PhaseDrain} {
 		h.runFor(2*testCycle-time.Minute, day)
 		h.checkPhase(id, phase)
 		h.runFor(time.Minute+time.Second, day)

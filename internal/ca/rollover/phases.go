@@ -103,8 +103,7 @@ func (m *Machine) advanceStage(r *Rollover, now time.Time) {
 		r.enterPhase(api.PhaseStage, now)
 	} else if (standby.historyKnown || standby.External) && m.contact.reachable && m.isStageGateOpen(r, standby, now) && r.maySwitch() &&
 		!m.hasQueuedEmergency() { // It pre-empts r, and would have to revoke a standby whose switch has begun.
-		// Without an awaited router, a standby that was older than the override at the start was never held.
-		if m.awaitsFallback(r, standby) && (r.evidence.AwaitedCount > 0 || m.computeStageGateDeadline(r, standby).After(r.PhaseStartedAt)) {
+		if m.awaitsWholeIsland(r) && r.stagedPosition != standby.Position {
 			r.Overridden = true
 			m.recordRolloverEvent(api.EventGateOverridden, r, standby.SKI, now)
 		}

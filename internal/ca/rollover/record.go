@@ -69,7 +69,6 @@ func (s *State) copyKeyForRecord(key *Key) *Key {
 	key.historyKnown, key.isUsedUnderNewName, key.isOfRenamedRouter = false, false, false
 	key.isUndelivered = false
 	key.drain = drainGate{}
-	key.waitUntil = time.Time{}
 	return key
 }
 

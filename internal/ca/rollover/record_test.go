@@ -87,7 +87,7 @@ func TestSuccessorContinuesASwitchThatTheRecordLacks(t *testing.T) {
 func TestStandbyIsStagedAgainAfterTheManifestExpired(t *testing.T) {
 	h := newHarness(t)
 	h.runFor(8*day, day)
-	h.blockedPhase = api.PhaseStage
+	h.nonReportingCount = 1
 	h.repository.IsExpired = true
 	h.restartFrom(h.copyDisk())
 	h.checkPhaseDuration(h.startRequest(api.RolloverRequest{}), api.PhaseStage, 2*testCycle)

@@ -2,7 +2,6 @@ package rollover
 
 import (
 	"slices"
-	"time"
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -29,9 +28,6 @@ func (m *Machine) ObserveStopCommand(ski model.SKI, hasSucceeded bool) {
 	if hasSucceeded {
 		m.EarlierStoppedSKIs = slices.DeleteFunc(append([]model.SKI{m.StoppedSKI}, m.EarlierStoppedSKIs...), isObsolete)
 		m.StoppedSKI = ski
-	}
-	for _, r := range m.Rollovers {
-		r.waitUntil = time.Time{}
 	}
 }
 

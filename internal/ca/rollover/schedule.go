@@ -122,8 +122,6 @@ func (m *Machine) ComputeDeadline(now, limit time.Time) time.Time {
 	considerTime(m.computeReplacementTime())
 	considerTime(m.lostEmergencyDeadline)
 	for _, key := range m.Keys {
-		considerTime(key.waitUntil)
-		considerTime(key.drain.waitUntil)
 		switch key.State {
 		case api.KeyActive:
 			considerTime(m.computeDueTime(key))
@@ -131,6 +129,7 @@ func (m *Machine) ComputeDeadline(now, limit time.Time) time.Time {
 			considerTime(m.computeStageDeadline(key))
 			if r := m.findRolloverInPhase(api.PhaseStage); r != nil {
 				considerTime(m.computeStageGateDeadline(r, key))
+				considerTime(m.computeViewExpiry(key))
 			}
 			considerTime(key.ExpiresAt.Add(-standbyExpiryMargin))
 		}
@@ -138,11 +137,12 @@ func (m *Machine) ComputeDeadline(now, limit time.Time) time.Time {
 	for _, r := range m.Rollovers {
 		switch {
 		case r.Phase == api.PhasePurge:
-			considerTime(r.waitUntil)
 			considerTime(m.computePurgeDeadline(r))
 		case r.Emergency && r.Phase == api.PhaseDrain:
 			deadline, _ := m.computeEmergencyDrainDeadline(r)
 			considerTime(deadline)
+		case r.Phase == api.PhaseDrain:
+			considerTime(m.computeFixedWaitEnd(r))
 		case r.Emergency && !r.IsFinished():
 			considerTime(m.computeSwitchDeadline(r))
 		}

@@ -284,15 +284,11 @@ func (s *simulation) queryGates(process *simulatedCA) {
 		return
 	}
 	s.callRepository(process, new(bool), func() func(*Machine) {
-		var probes []api.Probe
+		s.aggregator.SetProbes(testASN, gates, s.now, s.now.Add(testCycle))
 		var evidence []api.GateEvidence
 		for _, gate := range gates {
-			if gate.Probe.Wave != 0 {
-				probes = append(probes, gate.Probe)
-			}
-			evidence = append(evidence, s.aggregator.EvaluateGate(testASN, gate, 0, s.now))
+			evidence = append(evidence, s.aggregator.EvaluateGate(testASN, gate, s.now))
 		}
-		s.aggregator.SetProbes(testASN, probes, s.now.Add(testCycle))
 		return func(machine *Machine) {
 			for index, gate := range gates {
 				machine.ApplyEvidence(gate, evidence[index], s.now)

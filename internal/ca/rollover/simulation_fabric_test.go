@@ -42,8 +42,12 @@ type simulatedRouter struct {
 	seenAtZero            map[uint64]int
 	incarnation, sequence uint64
 	cutOffUntil           time.Time
-	// details is nil for a router of release 0.2.
-	details *api.RouterDetails
+	details               *api.RouterDetails
+}
+
+func (r *simulatedRouter) addPeer(peer *simulatedRouter) {
+	r.details.PeerIDs = append(r.details.PeerIDs, api.ComputeReporterID(testASN, peer.name))
+	r.details.RelayFlags = append(r.details.RelayFlags, 1)
 }
 
 func (s *simulation) createFabric() {
@@ -56,6 +60,8 @@ func (s *simulation) createFabric() {
 			if senderIndex == index-1 || s.random.IntN(3) == 0 {
 				link := &simulatedLink{receiver: router}
 				sender.outputs, router.inputs = append(sender.outputs, link), append(router.inputs, link)
+				sender.addPeer(router)
+				router.addPeer(sender)
 			}
 		}
 		s.routers = append(s.routers, router)
@@ -171,7 +177,7 @@ func (s *simulation) exchangeReport(router *simulatedRouter) {
 	s.sendMessage(func() {
 		s.aggregator.AddReport(message, s.now)
 		s.aggregator.ExpireProbes(s.now)
-		probes := s.aggregator.ListProbes()
+		probes := s.aggregator.ListProbes(testASN, router.name, s.now)
 		s.sendMessage(func() { router.probes = probes }, nil)
 	}, nil)
 }

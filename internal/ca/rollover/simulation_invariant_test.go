@@ -80,8 +80,8 @@ func (s *simulation) checkPublication(key *Key) {
 }
 
 // checkSwitch checks the stage gate: outside emergencies, every view holds a key before its delivery,
-// unless the key was published two cycles ago, so that any view without it is stale. With an unprotected
-// router, that exception does not apply to a scheduled rollover while the owner holds a published key.
+// unless the key was published two cycles ago, so that any view without it is stale.
+// That exception does not apply to a scheduled rollover while the owner holds a published key.
 func (s *simulation) checkSwitch(machine *Machine) {
 	r := machine.findRolloverInPhase(api.PhaseSwitch)
 	if r == nil || s.switchedSKIs[r.NewSKI] {
@@ -89,10 +89,10 @@ func (s *simulation) checkSwitch(machine *Machine) {
 	}
 	s.switchedSKIs[r.NewSKI] = true
 	holdsPublishedKey := s.repository.hasKey(s.ownerStatus.DeliveredSKI) || s.repository.hasKey(s.ownerStatus.SigningSKI)
-	if s.hasUnprotectedRouter && !r.Emergency && r.Actor != ActorRecovery && holdsPublishedKey && s.repository.hasKey(r.NewSKI) {
+	if !r.Emergency && r.Actor != ActorRecovery && holdsPublishedKey && s.repository.hasKey(r.NewSKI) {
 		s.counts[countStrictSwitches]++
 		for _, router := range s.routers {
-			s.checkInvariant(router.view.hasKey(r.NewSKI), "switch to a key that a view lacks, although the fallback cannot help")
+			s.checkInvariant(router.view.hasKey(r.NewSKI), "switch to a key that a view lacks, although the owner has a usable key")
 		}
 	}
 	if r.Emergency || s.routerFaults {

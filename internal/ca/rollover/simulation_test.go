@@ -68,10 +68,10 @@ func TestSimulation(t *testing.T) {
 		"%d acknowledged emergencies and %d quarantines",
 		*scheduleCount, totals[countFaults].Load(), totals[countTakeovers].Load(), totals[countSwitches].Load(),
 		totals[countRevocations].Load(), totals[countEmergencies].Load(), totals[countQuarantines].Load())
-	t.Logf("checked %d switches with an unprotected router and %d complete drains",
+	t.Logf("checked %d switches from a usable key and %d complete drains",
 		totals[countStrictSwitches].Load(), totals[countCompleteDrains].Load())
 	if *scheduleCount >= 100 && min(totals[countStrictSwitches].Load(), totals[countCompleteDrains].Load()) < int64(*scheduleCount)/10 {
-		t.Error("fewer than a tenth of the schedules checked a switch with an unprotected router, or a complete drain")
+		t.Error("fewer than a tenth of the schedules checked a switch from a usable key, or a complete drain")
 	}
 	if *scheduleCount >= 100 && min(totals[countSwitches].Load(), totals[countRevocations].Load(),
 		totals[countTakeovers].Load()) < int64(*scheduleCount) {
@@ -128,10 +128,8 @@ type simulation struct {
 	lossProbability                 float64
 	// routerFaults allows the faults under which the gates promise nothing: a silence long
 	// enough to be skipped, and a router that returns with an old key.
-	routerFaults bool
-	// hasUnprotectedRouter means that one router rejects unsigned routes or does not say.
-	hasUnprotectedRouter bool
-	hasOwnerLostDisk     bool
+	routerFaults     bool
+	hasOwnerLostDisk bool
 
 	repository            *simulatedView
 	aggregator            *report.Aggregator
@@ -173,10 +171,6 @@ func newSimulation(seed uint64) *simulation {
 	s.lossProbability = s.random.Float64() / 10
 	s.routerFaults = s.random.IntN(4) == 0
 	s.createFabric()
-	if router := s.routers[seed/3%uint64(len(s.routers))]; seed%3 == 0 {
-		s.hasUnprotectedRouter = true
-		router.details = []*api.RouterDetails{nil, {NoFallback: api.CauseRejectsUnsigned}}[seed/3%2]
-	}
 	for index := range s.hosts {
 		s.startCA(&s.hosts[index], simulatedDisk{})
 		s.repeatAction(testCycle/10, func() { s.pollCA(&s.hosts[index]) })

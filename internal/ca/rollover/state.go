@@ -77,8 +77,6 @@ type Key struct {
 	// the revocation. It is zero while that acknowledgement is outstanding.
 	Position       model.Position `json:"position,omitzero"`
 	AcknowledgedAt time.Time      `json:"acknowledged_at,omitzero"`
-	// IsInAllViews means that every reporting router has confirmed the certificate, so none needs the fallback for it.
-	IsInAllViews bool `json:"in_all_views,omitempty"`
 	// StagedAt is when the stage gate was first seen open.
 	StagedAt              time.Time `json:"staged_at,omitzero"`
 	RevokedBy             Cause     `json:"revoked_by,omitzero"`
@@ -98,8 +96,6 @@ type Key struct {
 	isUsedUnderNewName bool
 	// isOfRenamedRouter means that the router of another machine has held the key.
 	isOfRenamedRouter bool
-	// waitUntil suspends the queries for the key's stage gate.
-	waitUntil time.Time
 }
 
 // IsAcknowledged reports whether the repository has acknowledged the key's certificate or revocation.
@@ -161,8 +157,6 @@ type observations struct {
 	isUnrecorded bool
 	// refusedAt is when the repository last refused the new key.
 	refusedAt time.Time
-	// waitUntil suspends the queries for the purge gate.
-	waitUntil time.Time
 }
 
 func (r *Rollover) getCause() Cause { return Cause{r.Actor, r.Emergency, r.Justification} }

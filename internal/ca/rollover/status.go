@@ -54,16 +54,14 @@ func (m *Machine) describeRollover(r *Rollover, now time.Time) *api.Rollover {
 	status.TotalSeconds = now.Sub(r.StartedAt).Seconds()
 	status.HoldoutCount = r.evidence.HoldoutCount
 	status.SignerNotStopped = m.isSignerNotStopped(r)
-	if wait.cause == api.WaitNoFallback {
-		status.Awaited, status.AwaitedCount = r.evidence.Awaited, r.evidence.AwaitedCount
-		status.Unprotected = r.evidence.Unprotected
-		status.UnprotectedCount = r.evidence.CountUnprotected()
+	if wait.cause == api.WaitNonReporting {
+		status.NonReporting = r.evidence.NonReporting
 	}
 	if r.evidence.SkippedCount > 0 {
 		status.Skipped, status.SkippedCount = r.evidence.Skipped, r.evidence.SkippedCount
 	}
 	for _, holdout := range r.evidence.Holdouts {
-		if holdout.WaitEndsAt.IsZero() || wait.cause == api.WaitNoFallback || holdout.WaitEndsAt.After(wait.deadline) {
+		if holdout.WaitEndsAt.IsZero() || !wait.deadline.IsZero() && holdout.WaitEndsAt.After(wait.deadline) {
 			holdout.WaitEndsAt = wait.deadline
 		}
 		status.Holdouts = append(status.Holdouts, holdout)
@@ -87,6 +85,7 @@ func (m *Machine) GetStatus(now time.Time) api.RolloverStatus {
 	if key := m.findKeyInState(api.KeyStandby); key != nil && key.IsAcknowledged() {
 		status.StandbySKI = key.SKI
 		status.StandbyStaged = m.isStaged(key, now)
+		status.StandbyConfirmed = status.StandbyStaged || m.confirmedPosition == key.Position
 	}
 	var current, last *Rollover
 	for _, r := range m.Rollovers {

@@ -9,6 +9,9 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
+// maxEvidenceDelay exceeds the long-poll with which the driver waits for a closed gate's evidence.
+const maxEvidenceDelay = 5 * time.Second
+
 // wait is why an unfinished rollover stays in its phase. deadline is zero if time alone does not end it.
 type wait struct {
 	cause, reason string
@@ -93,22 +96,21 @@ func (m *Machine) describeStageWait(r *Rollover, now time.Time) wait {
 func (m *Machine) describeStageGateWait(r *Rollover, standby *Key, now time.Time) wait {
 	result := m.describeGateWait(r, "confirmed the new key", m.computeStageGateDeadline(r, standby), now)
 	switch evidence := r.evidence; {
-	case result.cause == api.WaitRepository:
-	case m.awaitsFallback(r, standby) && len(evidence.Awaited) > 0:
-		if evidence.CountUnprotected() == 0 && evidence.HoldoutCount > 0 && now.Before(m.computeStageDeadline(standby)) {
-			break // The key may still be on its way to them.
-		}
-		result.cause = api.WaitNoFallback
-		result.reason = fmt.Sprintf("%d of %d routers have not confirmed the new key and may still carry routes: %s",
-			evidence.AwaitedCount, evidence.EnrolledCount, joinRouterNames(evidence.Awaited))
-	case m.awaitsFallback(r, standby):
-		result.cause = api.WaitNoFallback
-		result.reason = fmt.Sprintf("%d of %d routers have not confirmed the new key, and %d may lose routes that become unsigned",
-			evidence.EnrolledCount-evidence.ConfirmedCount, evidence.EnrolledCount, evidence.CountUnprotected())
-	case r.StageDeadline.IsZero():
+	case !m.awaitsWholeIsland(r):
+	case result.cause == api.WaitNonReporting:
 		result.deadline = m.computeStageDeadline(standby)
+	case result.cause == api.WaitHoldouts && evidence.HoldoutCount > 0 && evidence.SilentCount == evidence.HoldoutCount:
+		result.deadline = clock.SelectEarlier(result.deadline, m.computeViewExpiry(standby))
+	case !m.isStalled(r.PhaseStartedAt, now):
+		result.deadline = time.Time{}
 	}
 	return result
+}
+
+// isStalled reports whether a gate that has not moved since progressAt can no longer be waiting for a failed router's sessions to end.
+// Until then, its override is no estimate of its end.
+func (m *Machine) isStalled(progressAt, now time.Time) bool {
+	return now.Sub(progressAt) >= max(m.Policy.SilenceTimeout, m.Policy.Cycle.PollInterval())
 }
 
 // joinRouterNames names the first few routers.
@@ -124,36 +126,40 @@ func (m *Machine) describeDrainWait(r *Rollover, now time.Time) wait {
 	if findFirst(m.listRetiringKeys(r), func(key *Key) bool { return key.drain.isPaused }) != nil {
 		return wait{cause: api.WaitRouter, reason: "a router still signs with the old key, and its switch to a new one is pending"}
 	}
-	// The gate is not queried during its fixed wait, so the age of the evidence means nothing.
-	isSuspended := func(key *Key) bool { return !key.drain.drainedAt.IsZero() && key.drain.probe.Wave == 0 }
-	if !r.Emergency && findFirst(m.listRetiringKeys(r), func(key *Key) bool { return key.isRetired() && !isSuspended(key) }) == nil {
-		return describeFixedWait(r.evidence, m.computeFixedWaitEnd(r))
-	}
 	result := m.describeGateWait(r, "confirmed that no route depends on the old key", time.Time{}, now)
-	awaitsProbes := func(key *Key) bool {
-		return key.isRetired() && key.drain.drainedAt.IsZero() && now.Before(key.drain.resumedAt.Add(time.Duration(m.Policy.Cycle)/2))
-	}
-	if !r.Emergency && result.cause == api.WaitRepository && findFirst(m.listRetiringKeys(r), awaitsProbes) != nil {
-		result = wait{cause: api.WaitHoldouts, reason: "routers are probed only every three cycles while one of v0.2.0 may depend on the old key"}
-	}
 	switch {
 	case r.Emergency:
 		result.deadline, _ = m.computeEmergencyDrainDeadline(r)
 	case result.cause == api.WaitNonReporting:
 		result.deadline = m.computeFixedWaitEnd(r)
-	case result.cause == api.WaitHoldouts:
+	case result.cause == api.WaitHoldouts && (r.evidence.DependentCount == 0 || m.isStalled(r.progressAt, now)):
 		for _, key := range m.listRetiringKeys(r) {
-			if deadline, _ := m.computeDrainDeadline(r, key); key.isRetired() && key.drain.evidence.HasMajorityAnswered() {
-				result.deadline = clock.SelectLater(result.deadline, deadline)
+			if key.isRetired() {
+				result.deadline = clock.SelectLater(result.deadline, m.estimateDrainEnd(r, key))
 			}
 		}
 	}
 	return result
 }
 
+// estimateDrainEnd returns when the holdouts of key's scheduled drain stop holding it, or zero.
+func (m *Machine) estimateDrainEnd(r *Rollover, key *Key) (end time.Time) {
+	evidence := key.drain.evidence
+	if evidence.HasMajorityAnswered() {
+		end, _ = m.computeDrainDeadline(r, key)
+	}
+	if evidence.HoldoutCount > 0 && evidence.SilentCount == evidence.HoldoutCount {
+		skippedAt := clock.SelectLater(r.evidenceAt.Add(evidence.SilentWait), m.computeFixedWaitEnd(r))
+		end = clock.SelectEarliestSet(end, skippedAt)
+	}
+	return end
+}
+
 // describeGateWait explains r's latest evidence. condition completes "routers have not ...".
 func (m *Machine) describeGateWait(r *Rollover, condition string, deadline, now time.Time) wait {
 	switch evidence := r.evidence; {
+	case r.evidenceAt.IsZero() && now.Sub(r.PhaseStartedAt) < min(maxEvidenceDelay, time.Duration(m.Policy.Cycle)/2):
+		return wait{cause: api.WaitHoldouts, reason: "the routers have not yet " + condition, deadline: deadline}
 	case now.Sub(r.evidenceAt) > time.Duration(m.Policy.Cycle)/2:
 		return wait{api.WaitRepository, "the repository has not sent the routers' reports", deadline}
 	case evidence.IsMajoritySilent():
@@ -164,12 +170,10 @@ func (m *Machine) describeGateWait(r *Rollover, condition string, deadline, now 
 		reason := fmt.Sprintf("%d of %d routers have not %s", evidence.HoldoutCount, evidence.EnrolledCount, condition)
 		return wait{api.WaitHoldouts, reason, deadline}
 	case evidence.NonReportingCount > 0:
-		return describeFixedWait(evidence, deadline)
+		reason := fmt.Sprintf("fixed wait for routers that cannot report (%d)", evidence.NonReportingCount)
+		return wait{api.WaitNonReporting, reason, deadline}
+	case r.Phase == api.PhaseStage:
+		return wait{api.WaitHoldouts, "silent routers have not confirmed the new key", deadline}
 	}
 	return wait{api.WaitHoldouts, "the routers have not answered the confirming wave", deadline}
-}
-
-func describeFixedWait(evidence api.GateEvidence, deadline time.Time) wait {
-	count := evidence.NonReportingCount + evidence.SkippedCount
-	return wait{api.WaitNonReporting, fmt.Sprintf("fixed wait for routers that cannot report (%d)", count), deadline}
 }

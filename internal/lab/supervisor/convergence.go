@@ -118,7 +118,7 @@ func (n NodeStatus) describeKeys(latest api.ViewStatus) string {
 		if keys.Current != nil {
 			return fmt.Sprintf("the rollover of %s is in phase %s", keys.Router, keys.Current.Phase)
 		}
-		if !keys.StandbyStaged {
+		if !keys.StandbyStaged && !keys.StandbyConfirmed { // A CA of release 0.3 has only the former.
 			return keys.Router + " has no staged standby key"
 		}
 	}

@@ -1,6 +1,10 @@
 package api
 
-import "pathseal.example/pathseal/internal/model"
+import (
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+)
 
 // PathRolloverDryRun takes a RolloverRequest by POST and returns a DryRun. It changes nothing.
 const PathRolloverDryRun = "/v1/rollovers/dry-run"
@@ -8,8 +12,7 @@ const PathRolloverDryRun = "/v1/rollovers/dry-run"
 // Values of Risk.Code.
 const (
 	RiskUnreachableSigner = "unreachable_signer" // the CA cannot call the router
-	RiskCutOffRouters     = "cut_off_routers"    // routers do not report, or lack a fresh view
-	RiskNoFallback        = "no_fallback"        // routes may become unsigned, and some routers would then lose them
+	RiskCutOffRouters     = "cut_off_routers"    // routers of the island do not report, or lack a fresh view
 	RiskNoRTRSession      = "no_rtr_session"     // external routers cannot learn the new key
 	RiskMajoritySilent    = "majority_silent"    // most routers do not report
 	RiskNoDrain           = "no_drain"           // the keys are revoked while routes depend on them
@@ -26,7 +29,7 @@ type Risk struct {
 	RouterCount int       `json:"router_count,omitempty"`
 }
 
-// DryRun predicts a rollover from the current reports of the federation's routers.
+// DryRun predicts a rollover from the current reports of the routers of the signer's island.
 type DryRun struct {
 	Router    string    `json:"router"`
 	Emergency bool      `json:"emergency"`
@@ -60,6 +63,11 @@ type Survey struct {
 	// CutOffCount counts the routers that are silent or lack a fresh view; CutOff names the first few.
 	CutOffCount int       `json:"cut_off_count,omitempty"`
 	CutOff      []Holdout `json:"cut_off,omitempty"`
+	// SilentCount counts those of them that do not report. DrainWait is how long a drain would wait for those.
+	SilentCount int           `json:"silent_count,omitempty"`
+	DrainWait   time.Duration `json:"drain_wait_ns,omitempty"`
+	// PurgeWait is how long an emergency's purge would wait for the silent routers of the federation.
+	PurgeWait time.Duration `json:"purge_wait_ns,omitempty"`
 	// StalledCount counts the routers whose output a peer with routes under the keys does not consume; Stalled names the first few.
 	StalledCount int       `json:"stalled_count,omitempty"`
 	Stalled      []Holdout `json:"stalled,omitempty"`

@@ -8,23 +8,26 @@ import (
 	"pathseal.example/pathseal/internal/model"
 )
 
-// Limits of RouterDetails. A full StalledPeers may lack entries.
+// Limits of RouterDetails. A full StalledPeers may lack entries. MaxReportedPeerCount bounds the sum of the three lists of peers.
 const (
 	MaxStalledPeerCount       = 32
 	MaxReportedPeerNameLength = 64
 	MaxReportedPeerCount      = 2048
 )
 
-// RouterDetails is the part of a RouterReport that routers, caches and replicas of release 0.2 do not carry.
+// RouterDetails is the part of a RouterReport that travels as JSON. A router or cache of release 0.3 omits the fields that it lacks.
 type RouterDetails struct {
-	// NoFallback is why the unsigned fallback cannot keep the router's routes, or empty if it can.
-	// It is CauseRejectsUnsigned or CausePeerWithoutFallback, and NoFallbackPeer names the first such peer.
-	NoFallback     string `json:"no_fallback,omitempty"`
-	NoFallbackPeer string `json:"no_fallback_peer,omitempty"`
-	// MatchesPathState means that a policy rule tells signed from unsigned routes, so that any later rule, on any router, may too.
-	MatchesPathState bool `json:"matches_path_state,omitempty"`
 	// PeerIDs lists the ComputeReporterID of the peers with which the router has a BGPsec session, and 0 for those without one.
 	PeerIDs []uint64 `json:"peer_ids,omitempty"`
+	// RelayFlags has a byte for each of them, which is 1 if the router has only relay sessions with that peer.
+	RelayFlags []byte `json:"relay_flags,omitempty"`
+	// RetainedPeerIDs lists the peers whose routes the router retains from an ended BGPsec session.
+	RetainedPeerIDs []uint64 `json:"retained_peer_ids,omitempty"`
+	// FormerPeerIDs lists the peers whose BGPsec session has ended within model.Cycle.SessionLinger.
+	FormerPeerIDs []uint64 `json:"former_peer_ids,omitempty"`
+	// SigningSKI is the key with which the router signs, or zero. StartedAt is the start of its process.
+	SigningSKI model.SKI `json:"signing_ski,omitzero"`
+	StartedAt  time.Time `json:"started_at,omitzero"`
 	// HoldTime is the longest hold time of the router's BGPsec sessions.
 	HoldTime time.Duration `json:"hold_time_ns,omitempty"`
 	// SentCount rises while the router sends a backlog to a peer that was sent a probed key.

@@ -33,8 +33,8 @@ type RolloverRequest struct {
 	Emergency  bool   `json:"emergency,omitempty"`
 	AllKeys    bool   `json:"all_keys,omitempty"`
 	Quarantine bool   `json:"quarantine,omitempty"`
-	// AllowFallback lets a scheduled rollover, and those that it queues behind, switch in spite of GateEvidence.AwaitedCount.
-	// It also sets GateQuery.AllowsFallback in their drains.
+	// AllowFallback lets a scheduled rollover, and those that it queues behind, switch two cycles after the key's publication
+	// although routers of the island lack it. It also sets GateQuery.AllowsFallback in their drains.
 	AllowFallback bool `json:"allow_fallback,omitempty"`
 	// Position is LeaseStatus.LedgerPosition from before the request was first sent, and the same in each repetition.
 	// The request does not lift a later quarantine. Without it, the request counts as made on its arrival.
@@ -61,8 +61,7 @@ const (
 	WaitRepository      = "repository" // the repository has not acknowledged a write or sent evidence
 	WaitRouter          = "router"     // the router does not answer, or has not switched
 	WaitHoldouts        = "holdouts"
-	WaitNonReporting    = "non_reporting" // the fixed wait for routers that cannot report
-	WaitNoFallback      = "no_fallback"   // cut-off routers are awaited, because the fallback may not keep every route
+	WaitNonReporting    = "non_reporting" // the fixed wait in an island of unknown extent
 	WaitMajoritySilent  = "majority_silent"
 	WaitKeyRequest      = "key_request"  // an external router's next key must be enrolled
 	WaitConfirmation    = "confirmation" // an external router must be switched to NewSKI
@@ -143,15 +142,11 @@ type Rollover struct {
 	HoldoutCount int       `json:"holdout_count,omitempty"`
 	Skipped      []Holdout `json:"skipped,omitempty"`
 	SkippedCount int       `json:"skipped_count,omitempty"`
-	// Awaited and Unprotected name the first few routers that cause WaitNoFallback; see GateEvidence.
-	Awaited          []Holdout `json:"awaited,omitempty"`
-	AwaitedCount     int       `json:"awaited_count,omitempty"`
-	Unprotected      []Holdout `json:"unprotected,omitempty"`
-	UnprotectedCount int       `json:"unprotected_count,omitempty"`
 	// SignerNotStopped means that an emergency has revoked the router's key and could not tell the router, which may still sign with it.
 	SignerNotStopped bool `json:"signer_not_stopped,omitempty"`
-	// NonReportingCount counts the federation's routers that cannot report.
-	NonReportingCount int `json:"non_reporting_count,omitempty"`
+	// NonReportingCount is that of the latest GateEvidence. NonReporting names the first few routers that cause WaitNonReporting.
+	NonReportingCount int       `json:"non_reporting_count,omitempty"`
+	NonReporting      []Holdout `json:"non_reporting,omitempty"`
 	// Overridden means that a gate was opened in spite of holdouts.
 	Overridden    bool    `json:"overridden,omitempty"`
 	StageSeconds  float64 `json:"stage_seconds"`
@@ -180,6 +175,8 @@ type RolloverStatus struct {
 	Overdue       bool      `json:"overdue"`
 	StandbySKI    model.SKI `json:"standby_ski,omitzero"`
 	StandbyStaged bool      `json:"standby_staged"`
+	// StandbyConfirmed means that the standby is staged, or that only the fixed wait for routers that cannot report is left.
+	StandbyConfirmed bool `json:"standby_confirmed,omitempty"`
 	// Quarantined means that the router gets no key until an operator starts a rollover.
 	// Until the repository has the request, QuarantinePending is set instead.
 	Quarantined       bool `json:"quarantined,omitempty"`

@@ -22,7 +22,7 @@ func newRolloverCommand() *cobra.Command {
 			showRolloverStatus),
 		newFleetCommand("history [ROUTER]", "Show who rolled or revoked which key", cobra.MaximumNArgs(1), showRolloverHistory),
 		newFleetCommand("list [ROUTER]", "List every rollover with its keys, times and result", cobra.MaximumNArgs(1), listRollovers),
-		newRolloverEnrolCommand(),
+		newRolloverEnrolCommand(), newRolloverExemptCommand(),
 		newFleetCommand("confirm ROUTER SKI", "Record that an external router has switched to a key", cobra.ExactArgs(2), confirmSwitch))
 }
 
@@ -110,12 +110,12 @@ func addStatusDetails(output *textOutput, status api.RolloverStatus) {
 	for _, skipped := range current.Skipped {
 		output.addLine("  skipped %s", joinClauses(describeRouter(skipped), skipped.NextStep))
 	}
-	if current.AwaitedCount > 0 {
-		output.addLine("  %s", describeRouters("the switch waits for", current.Awaited, current.AwaitedCount))
-		output.addLine("  reconnect or stop them, or risk their routes with 'rollover start %s --allow-fallback'", status.Router)
+	if len(current.NonReporting) > 0 {
+		output.addLine("  %s", describeRouters("the island's extent is unknown because of", current.NonReporting, current.NonReportingCount))
 	}
-	if current.UnprotectedCount > 0 {
-		output.addLine("  %s", describeRouters("routes are at risk at", current.Unprotected, current.UnprotectedCount))
+	if current.Phase == api.PhaseStage && current.HoldoutCount > 0 && !current.Emergency && !current.AllowFallback {
+		output.addLine("  %s", describeRouters("the switch waits for", current.Holdouts, current.HoldoutCount))
+		output.addLine("  reconnect or stop them, or risk their routes with 'rollover start %s --allow-fallback'", status.Router)
 	}
 	if current.HoldoutCount > len(current.Holdouts) || current.SkippedCount > len(current.Skipped) {
 		output.addLine("  in total, %d routers hold the gate and %d are skipped", current.HoldoutCount, current.SkippedCount)

@@ -49,6 +49,8 @@ type Router interface {
 	GetUsages([]api.Probe) []Usage
 	// ListSessions returns the sessions that carry BGPsec in either direction.
 	ListSessions() []Session
+	// MayHaveLostSession reports whether the router has restarted, or such a session has ended, within model.Cycle.SessionLinger.
+	MayHaveLostSession() bool
 }
 
 // waveState is the progress of one wave towards an answer of zero.
@@ -142,9 +144,22 @@ func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, usage Usage)
 	if !state.hasAnsweredZero {
 		state.hasAnsweredZero, state.firstZeroStoreCount = true, usage.StoreCount
 	}
-	previous := key.findWave(probe.PreviousWave)
-	answer.Quiescent = previous != nil && previous.hasAnsweredZero && previous.firstZeroStoreCount == usage.StoreCount
+	if previous := key.findWave(probe.PreviousWave); previous != nil && previous.hasAnsweredZero {
+		answer.Quiescent = previous.firstZeroStoreCount == usage.StoreCount
+	} else if probe.PreviousWave != 0 {
+		answer.Quiescent = usage.StoreCount == 0 && !t.mayHaveSentKey(probe.Key)
+	}
 	return answer, true
+}
+
+// mayHaveSentKey decides whether a router that has joined the island since the previous wave needs another one.
+func (t *Tracker) mayHaveSentKey(id model.KeyID) bool {
+	for session := range t.barriers.sessions {
+		if session.HasSentKey(id) {
+			return true
+		}
+	}
+	return t.router.MayHaveLostSession()
 }
 
 // trackKeys remembers a key for a cycle after its last probe, since the list is empty after a leader change.

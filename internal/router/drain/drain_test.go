@@ -20,11 +20,13 @@ type fakeRouter struct {
 	pinCount int
 	consumed chan struct{}
 	// probeError is the result of ProbePeer.
-	probeError error
+	probeError     error
+	hasLostSession bool
 }
 
 func (r *fakeRouter) PinKeys(ids []model.KeyID)               { r.pinCount += len(ids) }
 func (r *fakeRouter) UnpinKeys(ids []model.KeyID)             { r.pinCount -= len(ids) }
+func (r *fakeRouter) MayHaveLostSession() bool                { return r.hasLostSession }
 func (r *fakeRouter) ListSessions() []Session                 { return []Session{r} }
 func (r *fakeRouter) HasSentKey(id model.KeyID) bool          { return id == sentKey }
 func (r *fakeRouter) WaitInputConsumed(context.Context) error { return nil }
@@ -43,6 +45,32 @@ func (r *fakeRouter) WaitOutputConsumed(ctx context.Context) error {
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+func TestJoinerIsQuiescentOnlyIfItCannotHaveForwardedTheKey(t *testing.T) {
+	for name, test := range map[string]struct {
+		key            model.KeyID
+		storeCount     uint64
+		hasLostSession bool
+		expected       bool
+	}{
+		"never seen":     {key: otherKey, expected: true},
+		"stored":         {key: otherKey, storeCount: 1},
+		"sent":           {key: sentKey},
+		"lost a session": {key: otherKey, hasLostSession: true},
+	} {
+		router := &fakeRouter{
+			usages: map[model.KeyID]Usage{test.key: {StoreCount: test.storeCount}}, consumed: make(chan struct{}),
+			hasLostSession: test.hasLostSession,
+		}
+		close(router.consumed)
+		tracker := NewTracker(router, model.Cycle(time.Minute), make(chan struct{}, 1))
+		probes := []api.Probe{{Key: test.key, Wave: 2, PreviousWave: 1}}
+		tracker.AnswerProbes(t.Context(), probes, time.Now())
+		tracker.WaitForBarriers()
+		expected := []api.ProbeAnswer{{Key: test.key, Wave: 2, Quiescent: test.expected}}
+		assert.Equal(t, expected, tracker.AnswerProbes(t.Context(), probes, time.Now()), name)
 	}
 }
 

@@ -53,7 +53,7 @@ type Server struct {
 	current atomic.Pointer[snapshot]
 	// connectionLog limits the lines about failed connections, which any client can cause.
 	connectionLog rate.Sometimes
-	probes        atomic.Pointer[[]api.Probe]
+	probes        atomic.Pointer[probeLists]
 	// revocations is nil before the first SetRevocations.
 	revocations atomic.Pointer[revocation.Log]
 
@@ -66,7 +66,7 @@ func NewServer(options ServerOptions) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	server := &Server{options: options, sessions: map[*serverSession]struct{}{}}
 	server.connectionLog = rate.Sometimes{First: 10, Interval: 10 * time.Second}
-	server.probes.Store(new([]api.Probe))
+	server.probes.Store(new(probeLists))
 	return server
 }
 
@@ -99,17 +99,6 @@ func (s *Server) isEquivalent(known, current *snapshot, extended bool) bool {
 	return known.serial == current.serial && (!extended || current.ReadAt-known.ReadAt < s.options.Cycle &&
 		known.Attestation.Position == current.Attestation.Position && slices.Equal(known.DegradedASNs, current.DegradedASNs) &&
 		bytes.Equal(known.TrustUpdate, current.TrustUpdate) && known.Revocations == current.Revocations)
-}
-
-// SetProbes replaces the probes that extended sessions receive. It keeps at most MaxListLength.
-func (s *Server) SetProbes(probes []api.Probe) {
-	probes = sortedset.New(probes[:min(len(probes), MaxListLength)], CompareProbes)
-	s.probes.Store(&probes)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for session := range s.sessions {
-		notify.Send(session.wakeup)
-	}
 }
 
 // GetData returns the data being served, with sorted and distinct keys, or nil before the first Publish.

@@ -47,6 +47,7 @@ type serverSession struct {
 	notified     bool      // a Serial Notify was sent after the latest query
 	sentSnapshot *snapshot // nil if the latest query got no data
 	sentProbes   []api.Probe
+	reporterID   uint64 // 0 until listProbes needs it
 	// sentRevocations is nil unless the router has subscribed to the revocation records.
 	sentRevocations *revocation.Cursor
 }
@@ -285,7 +286,7 @@ func (s *serverSession) sendNotifications() error {
 		s.notified = true
 		output.addPDU(typeSerialNotify, s.getSessionID(), s.server.options.FirstSerial)
 	}
-	if probes := *s.server.probes.Load(); s.extended && !slices.Equal(probes, s.sentProbes) {
+	if probes := s.listProbes(); !slices.Equal(probes, s.sentProbes) {
 		output.addProbes(s.sentProbes, probes)
 		s.sentProbes = probes
 	}

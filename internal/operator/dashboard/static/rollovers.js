@@ -48,7 +48,7 @@ export function renderRollovers(model) {
       createProgress(current, getAge),
     createRouterList("Held by", current.holdouts, current.holdout_count, getAge),
     createRouterList("Skipped", current.skipped, current.skipped_count, getAge),
-    createRouterList("Without a fallback:", current.unprotected, current.unprotected_count, getAge),
+    createRouterList("Extent unknown because of", current.non_reporting, current.non_reporting && current.non_reporting_count, getAge),
     current.signer_not_stopped && createElement("small", { class: "detail error" }, `${router} was not told to stop signing.`),
     current.overridden && createBadge("overridden")));
   setContent("rollovers", createRolloverOmissions(model), rows,

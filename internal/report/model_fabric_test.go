@@ -1,0 +1,304 @@
+package report
+
+import (
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// This file models routers and BGP sessions that carry one prefix of router 0, for TestIslandGatesOnModel.
+
+const (
+	modelCycle       = model.Cycle(100 * time.Second)
+	modelHoldTime    = 20 * time.Second
+	modelRestartTime = 60 * time.Second
+)
+
+// modelRoute is nil for a withdrawal.
+type modelRoute struct {
+	isOld bool
+	// sessions is the path. A route is doomed once one of them has failed.
+	sessions []*modelSession
+}
+
+func (r *modelRoute) usesOldKey() bool { return r != nil && r.isOld }
+
+func (r *modelRoute) isIntact() bool {
+	return !slices.ContainsFunc(r.sessions, func(session *modelSession) bool { return session.hasFailed })
+}
+
+func (r *modelRoute) crosses(router *modelRouter) bool {
+	return slices.ContainsFunc(r.sessions, func(session *modelSession) bool {
+		return session.link.ends[0].router == router || session.link.ends[1].router == router
+	})
+}
+
+type modelLink struct {
+	ends    [2]*modelEnd
+	session *modelSession
+}
+
+// modelSession is one TCP connection. Each end notices its failure at its own time.
+type modelSession struct {
+	link      *modelLink
+	hasFailed bool
+	// isVisible means that an end has reported the session, and that the report has had time to arrive.
+	isVisible bool
+}
+
+type modelEnd struct {
+	router *modelRouter
+	peer   *modelEnd
+	// session is nil once the router has noticed its end.
+	session        *modelSession
+	received, sent *modelRoute
+	isRetaining    bool
+	hasSentOldKey  bool
+	// unconsumedCount counts the updates that the peer has not consumed.
+	unconsumedCount      int
+	lastArrival, endedAt time.Time
+}
+
+type modelRouter struct {
+	id                          routerID
+	ends                        []*modelEnd
+	isForeign, isDown, isCutOff bool
+	hasNewKey, wasCutOff        bool
+	restartedAt                 time.Time
+	incarnation, sequence       uint64
+	probes                      []api.Probe
+	// storeCount counts the routes under the old key since the first probe. zeroCounts holds it at each wave's first zero.
+	storeCount int
+	isPinned   bool
+	zeroCounts map[uint64]int
+	lastReport api.RouterReport
+	cache      *modelCache
+	// wasInIsland means that sessions have linked it to the signer at some time since the switch.
+	wasInIsland bool
+}
+
+func (r *modelRouter) getReporterID() uint64 {
+	if r.isForeign {
+		return 0
+	}
+	return r.id.computeReporterID()
+}
+
+func (r *modelRouter) countOldRoutes() (count int) {
+	for _, end := range r.ends {
+		if end.received.usesOldKey() {
+			count++
+		}
+	}
+	return count
+}
+
+func (m *fabricModel) connectLink(link *modelLink) {
+	if link.session != nil && !link.session.hasFailed || link.ends[0].router.isDown || link.ends[1].router.isDown {
+		return
+	}
+	session := &modelSession{link: link}
+	link.session = session
+	for _, end := range link.ends {
+		m.endSession(end, true)
+		end.session, end.sent, end.hasSentOldKey, end.unconsumedCount, end.lastArrival = session, nil, false, 0, m.now
+	}
+	for _, end := range link.ends {
+		m.advertiseRoute(end.router)
+		if end.sent == nil {
+			m.sendUpdate(end, nil) // End-of-RIB
+		}
+		m.sendReport(end.router, false)
+	}
+	m.markIsland()
+}
+
+// failLink lets each end notice the failure at once or at its hold timer.
+func (m *fabricModel) failLink(link *modelLink) {
+	session := link.session
+	if session == nil || session.hasFailed {
+		return
+	}
+	session.hasFailed = true
+	for _, end := range link.ends {
+		isGraceful := m.random.IntN(3) > 0
+		m.schedule(time.Duration(m.random.IntN(2))*m.drawDuration(modelHoldTime), func() {
+			if end.session == session {
+				m.endSession(end, isGraceful)
+				m.advertiseRoute(end.router)
+				m.sendReport(end.router, false)
+			}
+		})
+	}
+}
+
+func (m *fabricModel) endSession(end *modelEnd, isGraceful bool) {
+	if end.session == nil {
+		return
+	}
+	endedAt := m.now
+	end.session, end.endedAt, end.isRetaining = nil, endedAt, isGraceful && end.received != nil
+	if !end.isRetaining {
+		end.received = nil
+	}
+	m.schedule(modelRestartTime, func() {
+		if end.isRetaining && end.endedAt.Equal(endedAt) {
+			end.received, end.isRetaining = nil, false
+			m.advertiseRoute(end.router)
+			m.sendReport(end.router, false)
+		}
+	})
+}
+
+func (m *fabricModel) stopRouter(router *modelRouter) {
+	router.isDown, m.hasRouterStopped = true, true
+	for _, end := range router.ends {
+		if end.session != nil {
+			m.failLink(end.session.link)
+		}
+		*end = modelEnd{router: router, peer: end.peer}
+	}
+	router.probes, router.storeCount, router.isPinned, router.zeroCounts = nil, 0, false, map[uint64]int{}
+}
+
+func (m *fabricModel) startRouter(router *modelRouter) {
+	if !router.isDown {
+		return
+	}
+	router.isDown, router.restartedAt = false, m.now
+	router.incarnation, router.sequence = m.random.Uint64(), 0
+	m.sendReport(router, true)
+	m.deliverProbes(router)
+	for _, link := range m.links {
+		if link.session != nil && (link.ends[0].router == router || link.ends[1].router == router) {
+			m.schedule(m.drawDuration(5*time.Second), func() { m.connectLink(link) })
+		}
+	}
+}
+
+// advertiseRoute selects the shortest path, whatever its key.
+func (m *fabricModel) advertiseRoute(router *modelRouter) {
+	var selected *modelRoute
+	if router == m.routers[0] {
+		selected = m.origin
+	}
+	for _, end := range router.ends {
+		if end.received != nil && (selected == nil || len(end.received.sessions) < len(selected.sessions)) {
+			selected = end.received
+		}
+	}
+	for _, end := range router.ends {
+		route := selected
+		if route != nil && route.crosses(end.peer.router) {
+			route = nil
+		}
+		if end.session != nil && route != end.sent {
+			m.sendUpdate(end, route)
+		}
+	}
+}
+
+func (m *fabricModel) sendUpdate(end *modelEnd, route *modelRoute) {
+	session, receiver := end.session, end.peer
+	end.sent, end.hasSentOldKey = route, end.hasSentOldKey || route.usesOldKey()
+	end.unconsumedCount++
+	if route != nil {
+		route = &modelRoute{route.isOld, append(slices.Clip(route.sessions), session)}
+	}
+	delay := m.drawDuration(m.maxUpdateDelay)
+	if m.random.IntN(8) > 0 {
+		delay /= 50
+	}
+	end.lastArrival = m.now.Add(max(delay, end.lastArrival.Sub(m.now)))
+	m.inTransit[route] = struct{}{}
+	m.schedule(end.lastArrival.Sub(m.now), func() {
+		delete(m.inTransit, route)
+		if session.hasFailed {
+			return
+		}
+		end.unconsumedCount--
+		receiver.received, receiver.isRetaining = route, false
+		if route.usesOldKey() && receiver.router.isPinned {
+			receiver.router.storeCount++
+		}
+		m.advertiseRoute(receiver.router)
+		m.sendReport(receiver.router, false)
+		m.sendReport(end.router, false)
+	})
+}
+
+// answerProbe follows drain.Tracker.
+func (m *fabricModel) answerProbe(router *modelRouter, probe api.Probe) (answer api.ProbeAnswer, isReady bool) {
+	answer = api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: router.countOldRoutes()}
+	if !router.isPinned {
+		router.isPinned, router.storeCount = true, answer.RouteCount
+	}
+	if answer.RouteCount > 0 {
+		return answer, true
+	}
+	lingerStart := m.now.Add(-modelCycle.SessionLinger())
+	mayHaveSentKey := router.restartedAt.After(lingerStart)
+	for _, end := range router.ends {
+		if end.session != nil && end.hasSentOldKey && end.unconsumedCount > 0 {
+			return answer, false
+		}
+		mayHaveSentKey = mayHaveSentKey || end.session != nil && end.hasSentOldKey || end.endedAt.After(lingerStart)
+	}
+	if _, hasAnswered := router.zeroCounts[probe.Wave]; !hasAnswered {
+		router.zeroCounts[probe.Wave] = router.storeCount
+	}
+	if count, hasAnswered := router.zeroCounts[probe.PreviousWave]; hasAnswered {
+		answer.Quiescent = count == router.storeCount
+	} else {
+		answer.Quiescent = probe.PreviousWave != 0 && router.storeCount == 0 && !mayHaveSentKey
+	}
+	return answer, true
+}
+
+func (m *fabricModel) buildReport(router *modelRouter) api.RouterReport {
+	details := &api.RouterDetails{}
+	report := api.RouterReport{
+		ASN: router.id.asn, Router: router.id.name, Incarnation: router.incarnation, Fresh: true, Details: details,
+		Position: model.Position{Epoch: testPosition.Epoch, Serial: 1},
+	}
+	if router.hasNewKey {
+		report.Position = testPosition
+	}
+	for _, probe := range router.probes {
+		if answer, isReady := m.answerProbe(router, probe); isReady {
+			report.Answers = append(report.Answers, answer)
+		}
+	}
+	for _, end := range router.ends {
+		switch id := end.peer.router.getReporterID(); {
+		case end.session != nil:
+			details.PeerIDs, details.RelayFlags = append(details.PeerIDs, id), append(details.RelayFlags, 1)
+		case end.isRetaining:
+			details.RetainedPeerIDs = append(details.RetainedPeerIDs, id)
+		case m.now.Sub(end.endedAt) < modelCycle.SessionLinger():
+			details.FormerPeerIDs = append(details.FormerPeerIDs, id)
+		}
+	}
+	return report
+}
+
+// listReachable returns the routers that the ends which isLinked accepts connect to the signer.
+func (m *fabricModel) listReachable(isLinked func(*modelEnd) bool) []*modelRouter {
+	reached := []*modelRouter{m.routers[0]}
+	for index := 0; index < len(reached); index++ {
+		for _, end := range reached[index].ends {
+			if (isLinked(end) || isLinked(end.peer)) && !slices.Contains(reached, end.peer.router) {
+				reached = append(reached, end.peer.router)
+			}
+		}
+	}
+	return reached
+}
+
+func (m *fabricModel) markIsland() {
+	for _, router := range m.listReachable(func(end *modelEnd) bool { return end.session != nil || end.isRetaining }) {
+		router.wasInIsland = router.wasInIsland || !m.switchedAt.IsZero()
+	}
+}

@@ -1,0 +1,220 @@
+package report
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+const (
+	// MaxProbeCount bounds the active probes of the federation, and so the answers in one report.
+	MaxProbeCount = 4096
+	// maxProbesPerNetwork keeps one member from using all of MaxProbeCount.
+	maxProbesPerNetwork      = 256
+	maxCountProbesPerNetwork = 32
+)
+
+// addressedProbe is a probe for the routers of one island.
+type addressedProbe struct {
+	api.Probe
+	// number rises with each registration, and whenever a router joins the probe's islands. So a watermark
+	// cannot cover a probe that was not addressed to the router.
+	number   uint64
+	islandID uint64
+}
+
+func compareAddressedProbes(x, y addressedProbe) int {
+	return cmp.Or(cmp.Compare(x.number, y.number), cmp.Compare(x.islandID, y.islandID))
+}
+
+// registeredProbe is a probe that a CA waits for.
+type registeredProbe struct {
+	api.Probe
+	asn    uint32
+	number uint64
+	// scope and islandIDs, which is sorted, refer to the latest snapshot.
+	scope                scope
+	islandIDs            []uint64
+	startedAt, expiresAt time.Time
+}
+
+// probeRegistry holds the active probes.
+type probeRegistry struct {
+	// drainProbes holds those of each network by wave.
+	drainProbes map[uint32]map[uint64]*registeredProbe
+	// probeCount counts the drain probes.
+	probeCount  int
+	countProbes map[api.Probe]*registeredProbe
+	// probeVersion rises with each change of what caches receive, and provides the numbers of probes.
+	probeVersion uint64
+}
+
+func newProbeRegistry() probeRegistry {
+	return probeRegistry{drainProbes: map[uint32]map[uint64]*registeredProbe{}, countProbes: map[api.Probe]*registeredProbe{}}
+}
+
+func (r *probeRegistry) hasProbes() bool { return r.probeCount+len(r.countProbes) > 0 }
+
+func (r *probeRegistry) forEachProbe(visit func(*registeredProbe)) {
+	for _, probes := range r.drainProbes {
+		for _, registered := range probes {
+			visit(registered)
+		}
+	}
+	for _, registered := range r.countProbes {
+		visit(registered)
+	}
+}
+
+// findProbe returns the registration of query's probe, or nil.
+func (r *probeRegistry) findProbe(asn uint32, query api.GateQuery) *registeredProbe {
+	registered := r.drainProbes[asn][query.Probe.Wave]
+	if registered == nil || registered.Key != query.Probe.Key || registered.scope.signer.name != query.Router {
+		return nil
+	}
+	return registered
+}
+
+func listIslandIDs(islands []*island) []uint64 {
+	ids := make([]uint64, len(islands))
+	for index, owner := range islands {
+		ids[index] = owner.id
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func (a *Aggregator) registerProbe(probe api.Probe, covered scope, now time.Time) *registeredProbe {
+	a.probeVersion++
+	return &registeredProbe{
+		Probe: probe, asn: covered.signer.asn, number: a.probeVersion, scope: covered,
+		islandIDs: listIslandIDs(a.snapshot.listIslands(covered)), startedAt: now,
+	}
+}
+
+// SetProbes replaces the probes of one network with those of gates, in order of priority, until expiresAt. A key's next wave covers
+// the routers of its previous one. Probes beyond the limits are left out, so their gates stay closed until a later call finds capacity.
+func (a *Aggregator) SetProbes(asn uint32, gates []api.GateQuery, now, expiresAt time.Time) {
+	previous, next := a.drainProbes[asn], map[uint64]*registeredProbe{}
+	capacity := min(maxProbesPerNetwork, MaxProbeCount-a.probeCount+len(previous))
+	for _, gate := range gates {
+		if gate.Probe.Wave == 0 || next[gate.Probe.Wave] != nil || len(next) == capacity {
+			continue
+		}
+		current := a.refreshSnapshot(now)
+		probe := gate.Probe
+		probe.KeepsSignatures, probe.CountOnly = !gate.AllowsFallback, false
+		registered := a.findProbe(asn, gate)
+		if registered == nil || registered.Probe != probe {
+			registered = a.registerProbe(probe, current.inheritScope(previous, probe, routerID{asn, gate.Router}), now)
+		}
+		registered.expiresAt = expiresAt
+		next[probe.Wave] = registered
+	}
+	if !maps.Equal(previous, next) {
+		a.probeVersion++
+	}
+	a.probeCount += len(next) - len(previous)
+	a.drainProbes[asn] = next
+	if len(next) == 0 {
+		delete(a.drainProbes, asn)
+	}
+}
+
+func (s *snapshot) inheritScope(previous map[uint64]*registeredProbe, probe api.Probe, signer routerID) scope {
+	for _, wave := range []uint64{probe.Wave, probe.PreviousWave} {
+		if earlier := previous[wave]; earlier != nil && earlier.Key == probe.Key && earlier.scope.signer == signer {
+			return earlier.scope
+		}
+	}
+	return s.resolveScope(signer, nil)
+}
+
+// readdressProbes moves the probes to a new snapshot.
+func (a *Aggregator) readdressProbes(current *snapshot) {
+	a.forEachProbe(func(registered *registeredProbe) {
+		registered.scope = current.resolveScope(registered.scope.signer, registered.scope.components)
+		islands := current.listIslands(registered.scope)
+		hasGrown := slices.ContainsFunc(islands, func(owner *island) bool {
+			return slices.ContainsFunc(owner.origins, func(id uint64) bool { return !slices.Contains(registered.islandIDs, id) })
+		})
+		if ids := listIslandIDs(islands); hasGrown || !slices.Equal(ids, registered.islandIDs) {
+			a.probeVersion++
+			registered.islandIDs = ids
+		}
+		if hasGrown {
+			registered.number = a.probeVersion
+		}
+	})
+}
+
+// addCountProbes registers or renews the count probes of signer's keys, unless they exceed the limits.
+func (a *Aggregator) addCountProbes(signer routerID, probes []api.Probe, now, expiresAt time.Time) bool {
+	otherCount := 0
+	for probe, registered := range a.countProbes {
+		if registered.asn == signer.asn && !slices.Contains(probes, probe) {
+			otherCount++
+		}
+	}
+	if otherCount+len(probes) > maxCountProbesPerNetwork {
+		return false
+	}
+	current := a.refreshSnapshot(now)
+	for _, probe := range probes {
+		if a.countProbes[probe] == nil {
+			a.countProbes[probe] = a.registerProbe(probe, current.resolveScope(signer, nil), now)
+		}
+		a.countProbes[probe].expiresAt = expiresAt
+	}
+	return true
+}
+
+func (r *probeRegistry) removeCountProbes(isRemoved func(api.Probe, *registeredProbe) bool) {
+	previousCount := len(r.countProbes)
+	maps.DeleteFunc(r.countProbes, isRemoved)
+	if len(r.countProbes) < previousCount {
+		r.probeVersion++
+	}
+}
+
+// ExpireProbes removes the probes of CAs that stopped renewing them.
+func (a *Aggregator) ExpireProbes(now time.Time) {
+	for asn, probes := range a.drainProbes {
+		for _, registered := range probes { // All have the same expiry.
+			if now.After(registered.expiresAt) {
+				a.SetProbes(asn, nil, now, now)
+			}
+			break
+		}
+	}
+	a.removeCountProbes(func(_ api.Probe, registered *registeredProbe) bool { return now.After(registered.expiresAt) })
+}
+
+// listAddressedProbes returns each probe once for each of its islands, sorted by number.
+func (r *probeRegistry) listAddressedProbes() []addressedProbe {
+	probes := make([]addressedProbe, 0, r.probeCount+len(r.countProbes))
+	r.forEachProbe(func(registered *registeredProbe) {
+		for _, id := range registered.islandIDs {
+			probes = append(probes, addressedProbe{registered.Probe, registered.number, id})
+		}
+	})
+	slices.SortFunc(probes, compareAddressedProbes)
+	return probes
+}
+
+// ListProbes returns the probes that are addressed to a router.
+func (a *Aggregator) ListProbes(asn uint32, router string, now time.Time) (probes []api.Probe) {
+	if !a.hasProbes() {
+		return nil
+	}
+	v := a.refreshSnapshot(now).byID[api.ComputeReporterID(asn, router)]
+	for _, probe := range a.listAddressedProbes() {
+		if probe.islandID == federationID || v != nil && probe.islandID == v.component.island.id {
+			probes = append(probes, probe.Probe)
+		}
+	}
+	return probes
+}

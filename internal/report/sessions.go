@@ -1,0 +1,85 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// maxSessionCount bounds the sessions that the aggregator holds for one router.
+const maxSessionCount = 2 * api.MaxReportedPeerCount
+
+// sessionState is ordered: of several entries for one peer, the lowest counts.
+type sessionState uint8
+
+const (
+	sessionEstablished sessionState = iota
+	// sessionRetained has ended, and the router still has its routes.
+	sessionRetained
+	// sessionEnded only links the routers: the peer or those behind it may still have routes from the session.
+	sessionEnded
+)
+
+// session is one router's claim of a BGPsec session.
+type session struct {
+	// peerID is 0 for a peer that has no reporter ID.
+	peerID  uint64
+	state   sessionState
+	isRelay bool
+	// claimedAt is when the router first reported an established session.
+	claimedAt time.Time
+	// expiresAt is set for a session that the router no longer lists.
+	expiresAt time.Time
+}
+
+func findSession(sessions []session, peerID uint64) *session {
+	index, isFound := slices.BinarySearchFunc(sessions, peerID, func(entry session, id uint64) int { return cmp.Compare(entry.peerID, id) })
+	if !isFound {
+		return nil
+	}
+	return &sessions[index]
+}
+
+func (s *session) hasExpired(now time.Time) bool {
+	return !s.expiresAt.IsZero() && now.After(s.expiresAt)
+}
+
+func haveSameSessions(x, y *api.RouterDetails) bool {
+	return slices.Equal(x.PeerIDs, y.PeerIDs) && slices.Equal(x.RelayFlags, y.RelayFlags) &&
+		slices.Equal(x.RetainedPeerIDs, y.RetainedPeerIDs) && slices.Equal(x.FormerPeerIDs, y.FormerPeerIDs)
+}
+
+// updateSessions follows a new report. It keeps for linger the sessions that a restart has made
+// the router forget, or that a router of release 0.3 no longer lists.
+func (s *routerState) updateSessions(previous *routerState, linger time.Duration) {
+	details, now := s.getDetails(), s.lastReportAt
+	isSameProcess := previous.hasReported && previous.report.Incarnation == s.report.Incarnation
+	hasChanged := !isSameProcess || !slices.Equal(details.PeerIDs, previous.getDetails().PeerIDs)
+	var sessions []session
+	for index, id := range details.PeerIDs {
+		entry := session{peerID: id, claimedAt: now, isRelay: index < len(details.RelayFlags) && details.RelayFlags[index] == 1}
+		if earlier := findSession(previous.sessions, id); earlier != nil && earlier.state == sessionEstablished {
+			entry.claimedAt = earlier.claimedAt
+		}
+		sessions = append(sessions, entry)
+	}
+	for _, id := range details.RetainedPeerIDs {
+		sessions = append(sessions, session{peerID: id, state: sessionRetained})
+	}
+	for _, id := range details.FormerPeerIDs {
+		sessions = append(sessions, session{peerID: id, state: sessionEnded})
+	}
+	for _, earlier := range previous.sessions {
+		isForgotten := earlier.state == sessionEstablished || !earlier.expiresAt.IsZero() || !isSameProcess
+		if isForgotten && !earlier.hasExpired(now) && len(sessions) < maxSessionCount {
+			sessions = append(sessions, session{peerID: earlier.peerID, state: sessionEnded, expiresAt: cmp.Or(earlier.expiresAt, now.Add(linger))})
+		}
+	}
+	slices.SortStableFunc(sessions, func(x, y session) int { return cmp.Compare(x.peerID, y.peerID) })
+	s.sessions = slices.CompactFunc(sessions, func(x, y session) bool { return x.peerID == y.peerID })
+	if hasChanged {
+		s.sessionsChangedAt = now
+	}
+}

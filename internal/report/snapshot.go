@@ -1,0 +1,229 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// The time between two topologies is at least this much per router, and that between two refreshes of the reports this much
+	// per router and per listed answer. That keeps the share of a core of each near a tenth.
+	topologyIntervalPerRouter = 25 * time.Microsecond
+	refreshIntervalPerRouter  = 5 * time.Microsecond
+	refreshIntervalPerAnswer  = 500 * time.Nanosecond
+	// maxSnapshotAge bounds how late a snapshot shows a timeout.
+	maxSnapshotAge = time.Second
+	// maxWarmUpTime is how long a new leader waits for the reports of routers outside the island, which may link themselves to it.
+	maxWarmUpTime = 3 * time.Second
+)
+
+// Island IDs other than these are the lowest reporter ID of the island.
+const (
+	// federationID addresses every router.
+	federationID uint64 = 0
+	// unknownExtentID is that of the one island into which all components of unknown extent are merged.
+	unknownExtentID uint64 = 1
+)
+
+// island is a set of routers that the same probes address. Its indexes are built on first use.
+type island struct {
+	id       uint64
+	vertices []*vertex
+	// hiding holds the vertices because of which the extent is unknown.
+	hiding           []*vertex
+	members, dormant *routerIndex
+	// origins holds the IDs that its routers' islands had in the previous snapshot. federationID stands for a new router.
+	origins []uint64
+}
+
+// snapshot is the state of the routers at one moment. Evidence from an earlier snapshot is as safe as a delayed response.
+type snapshot struct {
+	*topology
+	federation, unknownExtent *island
+	// isWarmingUp means that routers may yet have to repeat their reports to a new leader.
+	isWarmingUp bool
+	// successors holds, for each component of the previous snapshot, those that its reporting routers now belong to.
+	successors map[*component][]*component
+	// signerIndexes caches the results of indexSigner.
+	signerIndexes map[signerIndexKey]*routerIndex
+	// nextRefreshAt is the earliest time of the next refreshReports.
+	nextRefreshAt time.Time
+}
+
+func (a *Aggregator) isSnapshotOutdated() bool { return a.isTopologyOutdated || a.areReportsOutdated }
+
+// refreshSnapshot returns a snapshot that lags the inputs by at most the intervals above.
+func (a *Aggregator) refreshSnapshot(now time.Time) *snapshot {
+	previous := a.snapshot
+	if previous != nil {
+		age := now.Sub(previous.now)
+		isDue := a.isTopologyOutdated || age >= min(maxSnapshotAge, a.cycle.PollInterval()/4)
+		if !isDue || age < limitInterval(time.Duration(len(previous.vertices))*topologyIntervalPerRouter) {
+			// An answer is valid only together with the sessions of its report.
+			if a.areReportsOutdated && !a.isTopologyOutdated && !now.Before(previous.nextRefreshAt) {
+				previous.refreshReports(now)
+			}
+			return previous
+		}
+	}
+	a.snapshot, a.isTopologyOutdated = newSnapshot(a.buildTopology(now)), false
+	a.snapshot.refreshReports(now)
+	a.snapshotCount++
+	if previous != nil {
+		a.snapshot.traceOrigins(previous)
+	}
+	a.readdressProbes(a.snapshot)
+	a.snapshot.successors = nil // Its keys would keep every earlier snapshot alive.
+	return a.snapshot
+}
+
+// limitInterval returns 0 for a small federation, whose snapshots then never lag.
+func limitInterval(interval time.Duration) time.Duration {
+	return min(interval.Truncate(time.Millisecond), maxSnapshotAge)
+}
+
+// refreshReports takes over the latest reports, which have not changed the topology, and discards the indexes.
+func (s *snapshot) refreshReports(now time.Time) {
+	var interval time.Duration
+	for _, v := range s.federation.vertices {
+		v.routerState = v.record.routerState
+		v.component.island.members, v.component.island.dormant = nil, nil
+		interval += refreshIntervalPerRouter + time.Duration(len(v.report.Answers))*refreshIntervalPerAnswer
+	}
+	s.federation.members = nil
+	clear(s.signerIndexes)
+	s.nextRefreshAt, s.areReportsOutdated = now.Add(limitInterval(interval)), false
+	s.refreshCount++
+}
+
+func newSnapshot(t *topology) *snapshot {
+	s := &snapshot{
+		topology: t, federation: &island{id: federationID}, unknownExtent: &island{id: unknownExtentID},
+		signerIndexes: map[signerIndexKey]*routerIndex{},
+	}
+	isLeaderNew := t.now.Sub(t.startedAt) < min(maxWarmUpTime, missedHeartbeatCount*t.cycle.PollInterval())
+	for index := range t.vertices {
+		v := &t.vertices[index]
+		root := findRoot(v, getComponentParent)
+		if root.component == nil {
+			root.component = &component{}
+		}
+		v.component = root.component
+		v.component.vertices = append(v.component.vertices, v)
+		if v.hidesRouters() {
+			v.component.island = s.unknownExtent
+			s.unknownExtent.hiding = append(s.unknownExtent.hiding, v)
+		}
+		s.federation.vertices = append(s.federation.vertices, v)
+		s.isWarmingUp = s.isWarmingUp || isLeaderNew && v.isAwaitable() && !v.hasReported
+	}
+	for _, v := range s.federation.vertices {
+		if v.component.island == nil {
+			v.component.island = &island{id: v.record.reporterID}
+		}
+		owner := v.component.island
+		owner.vertices = append(owner.vertices, v)
+		owner.id = min(owner.id, v.record.reporterID)
+	}
+	return s
+}
+
+// traceOrigins relates the islands and components of s to those of previous.
+func (s *snapshot) traceOrigins(previous *snapshot) {
+	s.successors = map[*component][]*component{}
+	type origin struct {
+		owner *island
+		id    uint64
+	}
+	knownOrigins, knownSuccessors := map[origin]bool{}, map[[2]*component]bool{}
+	for _, v := range s.federation.vertices {
+		source := origin{v.component.island, federationID}
+		if earlier := previous.byID[v.record.reporterID]; earlier != nil {
+			source.id = earlier.component.island.id
+			if pair := [2]*component{earlier.component, v.component}; v.isReporting() && !knownSuccessors[pair] {
+				knownSuccessors[pair] = true
+				s.successors[earlier.component] = append(s.successors[earlier.component], v.component)
+			}
+		}
+		if !knownOrigins[source] {
+			knownOrigins[source] = true
+			source.owner.origins = append(source.owner.origins, source.id)
+		}
+	}
+}
+
+// listNetworkVertices relies on the order of the vertices.
+func (s *snapshot) listNetworkVertices(asn uint32) []*vertex {
+	vertices := s.federation.vertices
+	start, _ := slices.BinarySearchFunc(vertices, asn, func(v *vertex, asn uint32) int { return cmp.Compare(v.record.id.asn, asn) })
+	end := start
+	for end < len(vertices) && vertices[end].record.id.asn == asn {
+		end++
+	}
+	return vertices[start:end]
+}
+
+// scope is the set of routers that a gate covers.
+type scope struct {
+	// signer has no name for the federation.
+	signer routerID
+	// components holds those of the signer, and those that have split from them since the scope's creation.
+	components []*component
+}
+
+func (s *snapshot) findEnrolledVertex(id routerID) *vertex {
+	if v := s.byID[id.computeReporterID()]; v != nil && v.record.isEnrolled {
+		return v
+	}
+	return nil
+}
+
+// resolveScope returns the scope of signer in s. earlier is nil, or the scope's components in the previous snapshot.
+func (s *snapshot) resolveScope(signer routerID, earlier []*component) scope {
+	result := scope{signer: signer}
+	if signer.name == "" {
+		return result
+	}
+	isAdded := map[*component]bool{}
+	addComponent := func(added *component) {
+		if !isAdded[added] {
+			isAdded[added] = true
+			result.components = append(result.components, added)
+		}
+	}
+	if v := s.findEnrolledVertex(signer); v != nil {
+		addComponent(v.component)
+	} else if !s.nonReportingIDs[signer.computeReporterID()] {
+		for _, v := range s.listNetworkVertices(signer.asn) { // The router may now have another name.
+			addComponent(v.component)
+		}
+	}
+	for _, predecessor := range earlier {
+		for _, successor := range s.successors[predecessor] {
+			addComponent(successor)
+		}
+	}
+	return result
+}
+
+// listIslands returns the distinct islands of covered. Only foreign sessions can lead to a signer that does not report.
+func (s *snapshot) listIslands(covered scope) (islands []*island) {
+	if covered.signer.name == "" {
+		return []*island{s.federation}
+	}
+	reporterID := covered.signer.computeReporterID()
+	signer := s.byID[reporterID]
+	hasUnknownExtent := signer == nil || s.nonReportingIDs[reporterID] || !signer.record.isEnrolled && signer.isOverdue
+	for _, member := range covered.components {
+		if member.island == s.unknownExtent {
+			hasUnknownExtent = true
+		} else {
+			islands = append(islands, member.island)
+		}
+	}
+	if hasUnknownExtent {
+		islands = append(islands, s.unknownExtent)
+	}
+	return islands
+}

@@ -1,0 +1,250 @@
+package report
+
+import (
+	"time"
+)
+
+// maxReportSkew bounds the error in the order of two routers' reports, which reach the leader by different paths.
+const maxReportSkew = time.Second
+
+// role is what a router is to the gates of its island.
+type role uint8
+
+const (
+	// roleNone is that of a router which has stopped, has no session or is not enrolled. It only links its peers.
+	roleNone role = iota
+	roleMember
+	// roleDormant is that of a stopped router which had a session without the relay, and so may return without the new key.
+	roleDormant
+)
+
+// vertex is a router in a snapshot.
+type vertex struct {
+	routerState
+	record   *routerRecord
+	isExempt bool
+	// isOverdue means that the router has missed its heartbeats. isSuspect means that it has not, but that a peer
+	// has lost its session with the router since the router's last report. isResponsive means that it has reported, and neither holds.
+	isOverdue, isSuspect, isResponsive bool
+	// isClaimed means that a router which has not missed its heartbeats has an established session with it.
+	isClaimed bool
+	// isRetained means that such a router retains its routes, and isMissed that one has lost a session with it.
+	isRetained, isMissed bool
+	hasForeignPeer       bool
+	role                 role
+	// cluster is nil for a responsive router.
+	cluster   *cluster
+	component *component
+	// componentParent and clusterParent form two disjoint-set forests.
+	componentParent, clusterParent *vertex
+}
+
+// cluster is a set of unresponsive routers whose last reports link them. Either all may be running, or all have stopped.
+type cluster struct {
+	vertices []*vertex
+	// isRunning means that a responsive router has a session with one of them, or that one had a peer which cannot tell.
+	isRunning bool
+}
+
+// component is a set of routers that sessions link.
+type component struct {
+	vertices []*vertex
+	island   *island
+}
+
+// topology derives the roles and components of a snapshot's vertices from their reports.
+type topology struct {
+	*Aggregator
+	now      time.Time
+	vertices []vertex
+	byID     map[uint64]*vertex
+	// nonReportingIDs holds the reporter IDs of Aggregator.nonReporting.
+	nonReportingIDs map[uint64]bool
+}
+
+func (a *Aggregator) buildTopology(now time.Time) *topology {
+	records := a.listSortedRouters()
+	t := &topology{
+		Aggregator: a, now: now, vertices: make([]vertex, len(records)), byID: make(map[uint64]*vertex, len(records)),
+		nonReportingIDs: make(map[uint64]bool, len(a.nonReporting)),
+	}
+	for _, id := range a.nonReporting {
+		t.nonReportingIDs[id.computeReporterID()] = true
+	}
+	for index, record := range records {
+		v := &t.vertices[index]
+		*v = vertex{routerState: record.routerState, record: record, componentParent: v, clusterParent: v}
+		v.isExempt, v.isOverdue = t.isExempt(record.reporterID), a.isHeartbeatOverdue(now.Sub(record.lastReportAt))
+		t.byID[record.reporterID] = v
+	}
+	for _, step := range []func(*vertex){t.checkLiveness, t.checkForeignPeers, t.joinCluster, t.addToCluster, t.markPeers, t.assignRole} {
+		for index := range t.vertices {
+			step(&t.vertices[index])
+		}
+	}
+	return t
+}
+
+func (t *topology) isExempt(reporterID uint64) bool { return t.now.Before(t.exemptions[reporterID]) }
+
+func (v *vertex) isReporting() bool { return v.hasReported && !v.isOverdue }
+
+func (v *vertex) isAwaitable() bool { return v.record.isEnrolled && !v.isExempt }
+
+// isContradicted reports whether peer has lost, since the last report of v, a session that v claims as established.
+func (t *topology) isContradicted(v, peer *vertex) bool {
+	if !peer.hasReported || !peer.sessionsChangedAt.Add(min(maxReportSkew, t.cycle.PollInterval()/2)).After(v.lastReportAt) {
+		return false
+	}
+	entry := findSession(peer.sessions, v.record.reporterID)
+	if entry == nil { // The peer may not have reported a new session yet.
+		return peer.sessionsChangedAt.After(findSession(v.sessions, peer.record.reporterID).claimedAt)
+	}
+	return entry.state != sessionEstablished
+}
+
+// forEachPeer visits the known peers with which v has a session in state.
+func (t *topology) forEachPeer(v *vertex, state sessionState, visit func(peer *vertex)) {
+	for index := range v.sessions {
+		if entry := &v.sessions[index]; entry.state == state && !entry.hasExpired(t.now) {
+			if peer := t.byID[entry.peerID]; peer != nil {
+				visit(peer)
+			}
+		}
+	}
+}
+
+func (t *topology) checkLiveness(v *vertex) {
+	if v.isReporting() {
+		t.forEachPeer(v, sessionEstablished, func(peer *vertex) { v.isSuspect = v.isSuspect || t.isContradicted(v, peer) })
+	}
+	v.isResponsive = v.isReporting() && !v.isSuspect
+	v.record.wasResponsive = v.isResponsive
+}
+
+// checkForeignPeers updates hasForeignPeer. Only a responsive router can lose it, or gain it by the state of a peer.
+func (t *topology) checkForeignPeers(v *vertex) {
+	record := v.record
+	if v.isResponsive && !t.now.Before(record.foreignPeerHeldUntil) {
+		record.hasForeignPeer = false
+	}
+	for index := 0; index < len(v.sessions) && !record.hasForeignPeer; index++ {
+		switch entry := &v.sessions[index]; {
+		case entry.hasExpired(v.lastReportAt), t.isExempt(entry.peerID):
+		case entry.peerID == 0, t.nonReportingIDs[entry.peerID]:
+			record.hasForeignPeer = true
+		case v.isResponsive && entry.state == sessionEstablished:
+			record.hasForeignPeer = !t.isConfirmed(v, entry)
+		}
+	}
+	v.hasForeignPeer = record.hasForeignPeer && v.isAwaitable()
+}
+
+// isConfirmed is false if the peer of an established session is not the router that it names: that router
+// is unknown, or has reported for a heartbeat without the session.
+func (t *topology) isConfirmed(v *vertex, entry *session) bool {
+	switch peer := t.byID[entry.peerID]; {
+	case peer == nil, peer == v:
+		return false
+	case peer.isOverdue:
+		return peer.record.isEnrolled
+	default:
+		return !peer.hasReported || !peer.lastReportAt.After(entry.claimedAt.Add(t.cycle.PollInterval())) ||
+			findSession(peer.sessions, v.record.reporterID) != nil
+	}
+}
+
+func findRoot(v *vertex, getParent func(*vertex) **vertex) *vertex {
+	for parent := getParent(v); *parent != v; parent = getParent(v) {
+		*parent = *getParent(*parent)
+		v = *parent
+	}
+	return v
+}
+
+func getClusterParent(v *vertex) **vertex { return &v.clusterParent }
+
+func getComponentParent(v *vertex) **vertex { return &v.componentParent }
+
+func linkVertices(x, y *vertex) {
+	findRoot(x, getComponentParent).componentParent = findRoot(y, getComponentParent)
+}
+
+// joinCluster lets the last report of an unresponsive router stand for its sessions with other such routers.
+func (t *topology) joinCluster(v *vertex) {
+	if v.isResponsive {
+		return
+	}
+	t.forEachPeer(v, sessionEstablished, func(peer *vertex) {
+		if !peer.isResponsive && !t.isContradicted(v, peer) {
+			findRoot(v, getClusterParent).clusterParent = findRoot(peer, getClusterParent)
+			linkVertices(v, peer)
+		}
+	})
+}
+
+func (t *topology) addToCluster(v *vertex) {
+	if v.isResponsive {
+		return
+	}
+	root := findRoot(v, getClusterParent)
+	if root.cluster == nil {
+		root.cluster = &cluster{}
+	}
+	v.cluster = root.cluster
+	v.cluster.vertices = append(v.cluster.vertices, v)
+	v.cluster.isRunning = v.cluster.isRunning || v.hasForeignPeer
+}
+
+// markPeers links a reporting router to the peers of all its sessions.
+func (t *topology) markPeers(v *vertex) {
+	if !v.isReporting() {
+		return
+	}
+	for index := range v.sessions {
+		entry := &v.sessions[index]
+		peer := t.byID[entry.peerID]
+		if peer == nil || entry.hasExpired(t.now) {
+			continue
+		}
+		linkVertices(v, peer)
+		peer.isClaimed = peer.isClaimed || entry.state == sessionEstablished
+		peer.isRetained = peer.isRetained || entry.state == sessionRetained
+		peer.isMissed = peer.isMissed || entry.state != sessionEstablished
+		if entry.state == sessionEstablished && v.isResponsive && peer.cluster != nil {
+			peer.cluster.isRunning = true
+		}
+	}
+}
+
+// assignRole also links a stopped router to its last peers, as long as one of them retains its routes or it is dormant.
+func (t *topology) assignRole(v *vertex) {
+	var hasRoutes, lacksRelay bool
+	for index := range v.sessions {
+		entry := &v.sessions[index]
+		hasRoutes = hasRoutes || entry.state != sessionEnded
+		lacksRelay = lacksRelay || entry.state == sessionEstablished && !entry.isRelay
+	}
+	switch {
+	case !v.record.isEnrolled:
+	case v.isResponsive && (hasRoutes || v.isClaimed || v.hasForeignPeer), !v.isResponsive && v.cluster.isRunning:
+		v.role = roleMember
+	case !v.isResponsive && lacksRelay && !v.isExempt:
+		v.role = roleDormant
+	}
+	if v.isOverdue && (v.isRetained || v.role == roleDormant) {
+		t.forEachPeer(v, sessionEstablished, func(peer *vertex) { linkVertices(v, peer) })
+	}
+}
+
+// hidesRouters reports whether the router may have sessions that no report shows.
+func (v *vertex) hidesRouters() bool {
+	return v.role == roleMember && !v.isExempt && (v.hasForeignPeer || v.isOverdue)
+}
+
+// hasStopped reports whether a peer has seen the router fail, and it has not reported since.
+func (t *topology) hasStopped(v *vertex) bool {
+	hasWitness := v.isMissed
+	t.forEachPeer(v, sessionEstablished, func(peer *vertex) { hasWitness = hasWitness || t.isContradicted(v, peer) })
+	return v.isOverdue && hasWitness
+}

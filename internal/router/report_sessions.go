@@ -1,0 +1,84 @@
+package router
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// endedSession is a peer's last BGPsec session.
+type endedSession struct {
+	reporterID uint64
+	// endedAt is a value of clock.Now.
+	endedAt time.Duration
+}
+
+// carriesBGPsec is false for a nil link.
+func (l *link) carriesBGPsec() bool {
+	return l != nil && (l.sender.SendsBGPsec() || l.receivesBGPsec())
+}
+
+// describeEnd returns the sessionHistory.lastBGPsec that follows the end of the session.
+func (l *link) describeEnd(previous *endedSession) *endedSession {
+	if !l.carriesBGPsec() {
+		return previous
+	}
+	return &endedSession{l.session.Remote.ReporterID, clock.Now()}
+}
+
+// addSessions adds the BGPsec sessions from which the repository derives the islands.
+func (r *router) addSessions(details *api.RouterDetails) {
+	isRelay, isRetained := map[uint64]bool{}, map[uint64]bool{}
+	for _, p := range r.peers.listPeers() {
+		history := p.sessions.Load()
+		if current := history.link; current.carriesBGPsec() {
+			details.HoldTime = max(details.HoldTime, current.session.HoldTime)
+			id := current.session.Remote.ReporterID
+			wasRelay, isListed := isRelay[id]
+			isRelay[id] = current.session.Features.Has(bgp.FeatureRelay) && (wasRelay || !isListed)
+		}
+		if ended := history.lastBGPsec; ended != nil {
+			if isRetaining := p.receiver.IsRetaining(); isRetaining || clock.Now()-ended.endedAt < r.cycle.SessionLinger() {
+				isRetained[ended.reporterID] = isRetained[ended.reporterID] || isRetaining
+			}
+		}
+	}
+	maps.DeleteFunc(isRetained, func(id uint64, _ bool) bool { _, isEstablished := isRelay[id]; return isEstablished })
+	if len(isRelay)+len(isRetained) > api.MaxReportedPeerCount {
+		isRelay[0] = false // The peers that are left out count as foreign.
+	}
+	capacity := api.MaxReportedPeerCount
+	for _, id := range slices.Sorted(maps.Keys(isRelay))[:min(len(isRelay), capacity)] {
+		details.PeerIDs, details.RelayFlags = append(details.PeerIDs, id), append(details.RelayFlags, 0)
+		if isRelay[id] {
+			details.RelayFlags[len(details.RelayFlags)-1] = 1
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(isRetained))[:min(len(isRetained), capacity-len(details.PeerIDs))] {
+		if isRetained[id] {
+			details.RetainedPeerIDs = append(details.RetainedPeerIDs, id)
+		} else {
+			details.FormerPeerIDs = append(details.FormerPeerIDs, id)
+		}
+	}
+}
+
+// MayHaveLostSession implements drain.Router.
+func (r probedRouter) MayHaveLostSession() bool {
+	lingerStart := clock.Now() - r.cycle.SessionLinger()
+	return r.hasRunBefore && r.startedAt > lingerStart || slices.ContainsFunc(r.peers.listPeers(), func(p *peer) bool {
+		ended := p.sessions.Load().lastBGPsec
+		return ended != nil && ended.endedAt > lingerStart
+	})
+}
+
+// setAnswers changes the next report without causing one.
+func (s *reportState) setAnswers(answers []api.ProbeAnswer) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.latest.Answers = answers
+}

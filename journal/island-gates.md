@@ -1,0 +1,55 @@
+# Island gates
+
+## Problem
+
+In v0.3.0 every gate waited for every signing router of the federation, and among thousands one is always down. A router without any route under the key
+delayed a scheduled rollover by 2 cycles if it was killed, by 4 if it was external, by 142 if any session had `require_bgpsec`, and by up to 89 days if it was cut off.
+The leader stored every router's answer to every probe, and walked all routers for each gate.
+
+## Design
+
+The leader derives a snapshot from the routers' session lists: components by union-find, and for each island an index of its routers. Evidence from an older
+snapshot is as safe as a delayed response, so snapshots are built lazily and at a bounded rate. A first version rebuilt the topology for every
+snapshot, at 19 ms for 6,000 routers; reports that change no session now only discard the indexes.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| When has a router stopped? | When its peers have ended its sessions after its last report. | Missed heartbeats: 180 s, although BFD or a closed socket tells at once. A ping from the leader: one more message and timer, to save only routes that are doomed anyway. |
+| How long does an ended session link? | For the default hold time plus restart time, listed by the router and remembered by the leader. | One of the two alone: a restart makes the router forget its foreign peer, and an election the leader. |
+| Who stays in a drain after a split? | Each probe holds a set of components, which each snapshot maps to their successors. | A member set per key: routers × keys. No splits while a drain runs: one held drain would merge islands for 89 days. |
+| How do caches aggregate? | A watermark on the probes' numbers and at most 128 listed answers per report. A probe gets a new number when its island gains a router. | A bit per probe: still routers × keys. Sums per cache: most caches serve two routers. |
+| How does "had a foreign peer" survive an election? | The leader stores the set in Raft when it changes. | Treating every unreported router so: one that was enrolled and never started would hold young keys for seven days. |
+| How does silence survive an election? | Caches repeat a router's last report, for seven days, with its age. | The list that each CA echoed: it made every evaluation depend on the caller. If the cache is lost too, the drain's timeout of three cycles bounds the wait. |
+| Does a joiner restart the waves? | Not if it has stored and sent nothing under the key, and has neither restarted nor lost a session recently. | Never: a router can take a route after its first answer, pass it on and restart. |
+
+Departures from the design: a scheduled purge does not wait for routers that cannot report, since it holds nothing back. A silent signer counts for its own stage gate.
+
+## The model
+
+`TestIslandGatesOnModel` runs the real aggregator, probe feed and summaries against 3 to 7 routers with one prefix: updates in transit for up to 300 s, sessions whose
+ends notice a failure separately, retained routes, restarts, cut-off and foreign routers, merging and splitting islands, and elections with lost caches. Two more tests
+check that no router outside the island is probed or delays a gate, and that one which dies inside it delays a gate only for the hold time plus the restart time.
+The routers' answers follow `drain.Tracker`, but are a second implementation. `TestSimulation` runs the real CA against the same aggregator.
+
+    go test ./internal/report -run OnModel -model-schedules 30000 -model-first-seed 1000000
+
+The first invariant was "no router that has been in the island has a route under the old key". It is false, in about 1 of 150 schedules, and cannot be made true
+together with the bound for a dead router. Every counterexample is a route that has crossed a session which has already failed:
+
+| Seed | Counterexample | Why it stays |
+|---|---|---|
+| 1192 | A cut-off router retains routes from a session that its peer has ended. | It cannot be told from a dead router. |
+| 100065 | A router's only peer has ended the session, the router has not noticed, and its answer is in transit. | The same, until its next report. |
+| 168 | A router restarts and the leader changes, so nobody remembers a session whose other end has not noticed. | Sessions would have to be in the Raft log. |
+| 202200 | The leader changes in a drain that has outlasted the linger time, and a withdrawal is still stalled beyond the split. | The same |
+
+Those routes end with their sessions, and are `retired` until then. The invariant that is checked: no route over intact sessions is left, and no other either outside these
+four cases. It held in 30,000 schedules, 24,056 of them with a complete drain. The seeds are those of the model's first version.
+
+Unit tests found two more. A router that claimed a new session before its peer had reported it looked dead, so a claim now needs a later change at the peer to be contradicted.
+And a cache did not summarize a heartbeat again when the router's island arrived, which cost a wave 60 s.
+
+## Measurements
+
+On a machine with a load of about 200 on 32 cores, five routers, default timers, and a fault at a router of another island
+(`TestRouterOfAnotherIslandDelaysNoRolloverWithDefaultTimers`): 0.3 to 1.2 s per rollover, and 4.0 s if the leader had just been killed.
