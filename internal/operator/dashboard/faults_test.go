@@ -49,6 +49,8 @@ func (p browserPage) expectVerdict(expected string, arguments ...string) {
 func TestBrowserFlagsTheRoutersThatStillUseARevokedKey(t *testing.T) {
 	m, page := startLabAndBrowser(t)
 	oldSKI := getSigningSKI(t, m, "umea-1")
+	// A reachable peer would name the key as revoked, and umea-1 would stop signing.
+	labtest.RunJSON(t, nil, "peer", "shutdown", "umea-2", "umea-1", "--lab", m.Directory)
 	blockConnections(t, m, []string{"router:umea-1", "router:lulea-1"}, inventory.KindRTR, inventory.KindRelay, inventory.KindActivation)
 	labtest.RunJSON(t, nil, "rollover", "start", "umea-1", "--emergency", "--reason", markupName, "--lab", m.Directory)
 	page.openDashboard("?ski="+oldSKI, "--lab", m.Directory)
