@@ -24,6 +24,8 @@ const (
 	FeatureRelay
 	// FeatureAwaitsView asks a relay peer to send no route before the router's first ROUTE-REFRESH.
 	FeatureAwaitsView
+	// FeatureRestartRounds lets routers that restart together find out when their tables are complete.
+	FeatureRestartRounds Features = 0x1000
 )
 
 // FeatureReplacementQuery lets a router ask an iBGP peer whether a withdrawal would leave it without a route.
@@ -41,6 +43,7 @@ const (
 	SubtypeCompactResign ExtensionSubtype = 0x20
 	SubtypePacked        ExtensionSubtype = 0x30
 	SubtypeRelay         ExtensionSubtype = 0x40
+	SubtypeRestartRound  ExtensionSubtype = 0x60
 )
 
 // TypeExtension is the type that Session.ReadMessages gives an extension message. On the wire it

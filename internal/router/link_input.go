@@ -58,6 +58,8 @@ func (l *link) dispatchRequest(message *bgp.Message) error {
 		answer, err := bgp.ParseReplacementQuery(message.Body)
 		l.sender.WithdrawReplacedRoutes(answer.Prefixes)
 		return err
+	case l.isNegotiated(message, bgp.FeatureRestartRounds, bgp.SubtypeRestartRound):
+		return l.receiveRound(message.Body)
 	default:
 		return l.handleMessage(*message)
 	}

@@ -72,6 +72,7 @@ type link struct {
 	ended       chan struct{}
 	relay       linkRelay
 	missingKeys *missingKeyExchange
+	round       roundState
 }
 
 func (r *router) newPeer(tx *rib.Tx, settings *PeerConfig) *peer {
@@ -95,7 +96,8 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 	capabilities := bgp.Capabilities{
 		Families: families, BGPsecSend: send, BGPsecReceive: receive,
 		Markers: true, ExtendedMessage: true,
-		Features:        bgp.FeatureExportClass | bgp.FeatureMissingKeys | bgp.FeatureCompactResign | bgp.FeatureReplacementQuery,
+		Features: bgp.FeatureExportClass | bgp.FeatureMissingKeys | bgp.FeatureCompactResign | bgp.FeatureReplacementQuery |
+			bgp.FeatureRestartRounds,
 		GracefulRestart: true, Restarting: r.restarted && !isClosed(r.advertising), RestartTime: r.config.RestartTime.Duration(),
 		RestartFamilies:     families,
 		ForwardingPreserved: selectFamilies(r.kernel.isForwardingPreserved || p.sessions.Load().establishedCount > 0),
@@ -214,7 +216,8 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 	importPolicy, exportPolicy := p.bindPolicy()
 	r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) {
 		sender := r.egress.AddSender(tx, session, p.receiver.Source(), exportPolicy)
-		started = &link{p, session, sender, make(chan struct{}), p.newLinkRelay(session), newMissingKeyExchange()}
+		started = &link{peer: p, session: session, sender: sender, ended: make(chan struct{}),
+			relay: p.newLinkRelay(session), missingKeys: newMissingKeyExchange()}
 		p.receiver.ExpectTable(session)
 		history := *p.sessions.Load()
 		history.link = started
@@ -223,6 +226,7 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 		p.sessions.Store(&history)
 		r.recorder.RecordEvent(tx, transition.KindSession, p.getSessionEvent())
 		tx.Notify(r.signals.session)
+		tx.Notify(r.signals.established)
 	})
 	if started == nil {
 		return nil, errStopping

@@ -166,17 +166,10 @@ func (p *peer) getSpeakerConfig() bgp.PeerConfig {
 	settings := p.config.getSpeakerConfig(p.router.config)
 	state := p.router.peerStates.getState(p.config.Name)
 	settings.IsShutDown, settings.ShutdownText = state.IsShutDown, state.Message
-	if r := p.router; r.hasRunBefore && !isClosed(r.advertising) && !p.hasSharedEndpoint() {
+	if r := p.router; !isClosed(r.advertising) && p.needsRestartDial() {
 		settings.RestartDeadline = time.Now().Add(r.config.RestartTime.Duration())
 	}
 	return settings
-}
-
-// hasSharedEndpoint reports whether a connection to the peer could reach another configured peer, which would drop its retained routes.
-func (p *peer) hasSharedEndpoint() bool {
-	return p.router.peers.findPeer(func(other *peer) bool {
-		return other != p && other.config.Address == p.config.Address && !areDistinct(other.config.LocalAddress, p.config.LocalAddress)
-	}) != nil
 }
 
 func (r *router) findPeer(name string) (*peer, error) {

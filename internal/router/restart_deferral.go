@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
@@ -46,6 +47,9 @@ type awaitedTables struct {
 	// unterminatedCount counts the other peers without graceful restart, which need not send End-of-RIB, and those
 	// that may have sent it early.
 	unterminatedCount int
+	// roundCount counts the peers of withholdingCount, deferringCount and blockedCount that announce rounds. minRound is their lowest.
+	roundCount int
+	minRound   uint32
 	// routeCount counts the prefixes received in the established sessions, and unsignedCount the unsigned routes among them.
 	routeCount, unsignedCount int
 	// sessionCount counts the established sessions, and establishedCount also those that have ended.
@@ -79,6 +83,8 @@ type restartDeferral struct {
 	routeCount, unsignedCount, sessionCount int
 	previous                                awaitedTables
 	progressAt                              time.Duration
+	// round is the one that the router may announce once it advertises, or 0.
+	round uint32
 	// earlyLinks holds the sessions that get End-of-RIB before the table is complete.
 	earlyLinks []*link
 }
@@ -117,6 +123,11 @@ func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) 
 	mayGrow := awaited.unterminatedCount > 0 && idleTime < tableIdleTimeout
 	isReceiving := awaited.sendingCount > 0 || awaited.withholdingCount > 0 && idleTime < advertisingIdleTimeout
 	awaitsTables := awaited.sendingCount+awaited.withholdingCount+awaited.deferringCount > 0 || mayGrow
+	d.round = 0
+	if !awaitsSession && !mayGrow && awaited.sendingCount == 0 &&
+		awaited.withholdingCount+awaited.deferringCount+awaited.blockedCount == awaited.roundCount {
+		d.round = awaited.minRound + 1
+	}
 	d.selectEarlyEndOfRIB(awaited.sessions, !awaitsSession && !awaitsTables, elapsed)
 	awaitsRoutes := (awaitsTables || awaited.blockedCount > 0) && d.mayProgress(awaited, elapsed)
 	isComplete = !awaitsSession && !awaitsRoutes
@@ -170,7 +181,7 @@ func (d *restartDeferral) selectEarlyEndOfRIB(sessions []deferredSession, hasOth
 // addSession records the established session of a peer.
 func (a *awaitedTables) addSession(history *sessionHistory) {
 	current := history.link
-	remote, awaitsEndOfRIB := &current.session.Remote, current.peer.receiver.AwaitsEndOfRIB()
+	remote, awaitsEndOfRIB := &current.session.Remote, current.awaitsTable()
 	session := deferredSession{
 		link: current, age: time.Since(history.establishedAt), isBlocked: awaitsEndOfRIB && current.isBlockedByEndOfRIB(),
 		isPathseal: remote.Features.Has(bgp.FeatureExportClass), isLegacy: remote.BGPsecReceive == familySet{},
@@ -189,6 +200,12 @@ func (a *awaitedTables) addSession(history *sessionHistory) {
 	}
 }
 
+func (a *awaitedTables) addRound(round uint32) {
+	if a.roundCount++; a.roundCount == 1 || round < a.minRound {
+		a.minRound = round
+	}
+}
+
 // readAwaitedTables counts pending routes too, because a standard cache can serve an older view than the one that the router had.
 func (r *router) readAwaitedTables() (awaited awaitedTables) {
 	r.table.Read(func(tx *rib.ReadTx) {
@@ -197,6 +214,10 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 			current := history.link
 			counts := tx.GetCounts(p.receiver.Source())
 			awaited.establishedCount += history.establishedCount
+			awaitsTable := current != nil && current.awaitsTable()
+			if awaitsTable && current.exchangesRounds() {
+				awaited.addRound(current.round.received.Load())
+			}
 			if current != nil {
 				awaited.addSession(history)
 				awaited.routeCount += counts.PrefixCount - counts.RetainedCount
@@ -212,15 +233,15 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 				awaited.dialledCount++
 			case counts.States[model.RoutePending] > 0:
 				awaited.sendingCount++
-			case p.receiver.AwaitsEndOfRIB() && !current.session.Remote.Restarting:
+			case awaitsTable && !current.session.Remote.Restarting:
 				if current.session.Remote.Features.Has(bgp.FeatureExportClass) {
 					awaited.withholdingCount++
 				} else {
 					awaited.sendingCount++
 				}
-			case p.receiver.AwaitsEndOfRIB() && current.isBlockedByEndOfRIB():
+			case awaitsTable && current.isBlockedByEndOfRIB():
 				awaited.blockedCount++
-			case p.receiver.AwaitsEndOfRIB(), !current.session.Remote.GracefulRestart && counts.PrefixCount == 0:
+			case awaitsTable, !current.session.Remote.GracefulRestart && counts.PrefixCount == 0:
 				awaited.deferringCount++
 			case !current.session.Remote.GracefulRestart, current.maySendEndOfRIBEarly():
 				awaited.unterminatedCount++
@@ -264,6 +285,10 @@ func (r *router) deferAdvertising(ctx context.Context) {
 	if r.config.BGPsec {
 		deferral.legacyLimit = model.ComputeDeferralLimit(r.cycle.FreshnessLimit(), r.config.HoldTime.Duration(), r.config.RestartTime.Duration())
 	}
+	announceContext, stopAnnouncing := context.WithCancel(ctx)
+	var announcers sync.WaitGroup
+	defer announcers.Wait()
+	defer stopAnnouncing()
 	for start := clock.Now(); ; {
 		openedCount := len(deferral.earlyLinks)
 		mayAdvertise, isComplete := true, true
@@ -272,8 +297,14 @@ func (r *router) deferAdvertising(ctx context.Context) {
 		}
 		startsAdvertising := mayAdvertise && !isClosed(r.advertising)
 		startsUnblocking := len(deferral.earlyLinks) > openedCount
-		if writer := r.kernel.writer; writer != nil && (isComplete || startsAdvertising || startsUnblocking) && !writer.ResolveNextHops(ctx) {
+		round, roundLinks := deferral.round, r.listLinksBefore(deferral.round)
+		needsNextHops := isComplete || startsAdvertising || startsUnblocking || len(roundLinks) > 0
+		if writer := r.kernel.writer; writer != nil && needsNextHops && !writer.ResolveNextHops(ctx) {
 			return
+		}
+		for _, current := range roundLinks {
+			current.round.isAnnouncing.Store(true)
+			announcers.Go(func() { current.announceRound(announceContext, round) })
 		}
 		for _, early := range deferral.earlyLinks[openedCount:] {
 			close(r.endOfRIBGates.getGate(early))

@@ -330,6 +330,7 @@ func TestRebootedRouterDialsOnlyPassivePeersWithTheirOwnEndpoint(t *testing.T) {
 	h.startRouter()
 	h.stop()
 	require.NoError(t, os.WriteFile(filepath.Join(h.config.DataDirectory.String(), bootIDFileName), []byte("earlier boot"), 0o600))
+	require.NoError(t, os.RemoveAll(filepath.Join(h.config.DataDirectory.String(), idlePeersFileName))) // Each peer may retain routes.
 	h.startRouter()
 	h.publishKeys(h.upstreamKey, h.key)
 	h.deliverKey(h.key)

@@ -40,11 +40,11 @@ import (
 )
 
 // signals wake the router's goroutines through notify.Send.
-type signals struct{ session, monitor, report, drain, fallback chan struct{} }
+type signals struct{ session, established, monitor, report, drain, fallback chan struct{} }
 
 func newSignals() signals {
 	create := func() chan struct{} { return make(chan struct{}, 1) }
-	return signals{session: create(), monitor: create(), report: create(), drain: create(), fallback: create()}
+	return signals{session: create(), established: create(), monitor: create(), report: create(), drain: create(), fallback: create()}
 }
 
 type router struct {
@@ -52,10 +52,12 @@ type router struct {
 	logger     *slog.Logger
 	configPath string
 	// config is the configuration at the start. Only settings that need a restart are read from it.
-	config          *Config
-	cycle           model.Cycle
-	restarted       bool
-	hasRunBefore    bool
+	config       *Config
+	cycle        model.Cycle
+	restarted    bool
+	hasRunBefore bool
+	// idlePeerNames is what the previous process left in idlePeersFileName.
+	idlePeerNames   []string
 	originateWriter durable.TimeoutWriter
 	viewClient      *view.Client
 	relay           *tunnel.Service
@@ -113,7 +115,8 @@ func Run(ctx context.Context, configPath string) error {
 	r.registerAPI()
 	r.registerMetrics()
 	process.SetReloadHook(r.reloadConfig)
-	tasks := []func(context.Context) error{r.runSpeaker, r.views.followViews, r.monitorView, r.followKernel, r.monitorRouting}
+	tasks := []func(context.Context) error{r.runSpeaker, r.views.followViews, r.monitorView, r.followKernel, r.monitorRouting,
+		r.saveIdlePeers}
 	if loaded.BGPsec {
 		tasks = append(tasks, r.sendReports, r.answerProbes, r.runFallback, r.refreshStalledPeers)
 	}
@@ -176,6 +179,7 @@ func (r *router) openFiles() (err error) {
 	}
 	r.signing.updateMembership()
 	r.restarted, r.hasRunBefore = detectRestart(r.config.DataDirectory.String())
+	r.loadIdlePeers()
 	if err := r.peerStates.loadFile(r.config.DataDirectory.String()); err != nil {
 		return err
 	}

@@ -151,8 +151,9 @@ type Status struct {
 	// UnconvertibleCount counts the packed routes that a BGPsec peer without that format has unsigned.
 	UnconvertibleCount int
 	// SentCount counts the prefixes announced or withdrawn.
-	SentCount       uint64
-	HasSentEndOfRIB bool
+	SentCount uint64
+	// IsStarted means that the table has been queued.
+	IsStarted, HasSentEndOfRIB bool
 }
 
 // GetStatus describes the sender.
@@ -161,8 +162,8 @@ func (s *Sender) GetStatus(*rib.ReadTx) Status {
 	defer s.mutex.Unlock()
 	return Status{
 		AdvertisedCount: s.queue.advertised.Len(), SentCount: s.sentCount, HasSentEndOfRIB: s.hasSentEndOfRIB,
-		UnconvertibleCount: s.unconvertible.Len(),
-		QueuedCount:        s.queue.countLane(laneUrgent) + s.countBulk() + s.queue.unwritten.Len() + s.external.getCount(),
+		UnconvertibleCount: s.unconvertible.Len(), IsStarted: s.isStarted,
+		QueuedCount: s.queue.countLane(laneUrgent) + s.countBulk() + s.queue.unwritten.Len() + s.external.getCount(),
 	}
 }
 
