@@ -15,8 +15,8 @@ const internalPrefix = "pathseal.example/pathseal/internal/"
 // layers lists the directories of internal/. A package may import its own layer and later ones.
 // A directory with a slash stands for its subdirectories.
 var layers = []string{
-	"lab", "operator", "router", "ca", "cache", "repo", "report", "bgp", "authority/", "rpki", "node", "authority", "revocation", "ledger",
-	"crypto", "model", "base",
+	"lab", "operator", "router", "ca", "cache", "repo", "report", "bgp", "authority/", "revocation/", "rpki", "node", "authority",
+	"revocation", "ledger", "crypto", "model", "base",
 }
 
 func TestImportsPointDownTheLayers(t *testing.T) {
