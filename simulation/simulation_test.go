@@ -111,7 +111,7 @@ func TestScenarioFile(t *testing.T) {
 	if *scenarioPath == "" {
 		t.Skip("needs -scenario FILE")
 	}
-	requireNoFinding(t, testutil.Must(scenario.Parse(testutil.Must(os.ReadFile(*scenarioPath)))))
+	requireNoFinding(t, loadScenario(*scenarioPath))
 }
 
 // fixedSeedCount is the number of seeds of each 'make test'.
@@ -121,6 +121,24 @@ func TestFixedSeeds(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	runSeeds(t, scenario.ProfilePromised, 1, fixedSeedCount)
+}
+
+// TestSavedScenarios runs the scenarios that have found bugs.
+func TestSavedScenarios(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	paths := testutil.Must(filepath.Glob("testdata/*.json"))
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			requireNoFinding(t, loadScenario(path))
+		})
+	}
+}
+
+func loadScenario(path string) scenario.Scenario {
+	return testutil.Must(scenario.Parse(testutil.Must(os.ReadFile(path))))
 }
 
 func TestScenarioDeterminesTheLog(t *testing.T) {

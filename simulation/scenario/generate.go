@@ -184,9 +184,11 @@ func (g *generator) addIsolation(subject Router, command Step) {
 		command = g.drawCommand(choose(g, ActionRollover, ActionRevoke), subject, command.At)
 		g.Steps = append(g.Steps, command)
 	}
+	// A router is cut off only if the peers that relay for it have no cache either.
+	cutShare := choose(g, 0.45, 0.85)
 	for _, router := range g.signers {
 		for _, scope := range []string{ScopeCacheRouter, ScopeActivation, ScopeBGP} {
-			probability := map[string]float64{ScopeCacheRouter: 0.45, ScopeBGP: 0.2}[scope]
+			probability := map[string]float64{ScopeCacheRouter: cutShare, ScopeBGP: 0.2}[scope]
 			if scope != ScopeCacheRouter && router == subject {
 				probability = 0.45
 			}
