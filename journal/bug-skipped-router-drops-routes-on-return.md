@@ -15,3 +15,10 @@ cycles after the revocation. That breaks P4, which comes before P2, so the chang
 | Let the drain wait for every cut-off router | A key must also be withdrawn while caches are partitioned. |
 
 The expected-failure test is [its script](../knownissues/scripts/skipped-router-drops-routes-on-return).
+
+**Narrowed by the relay.** With one Pathseal peer that has a path to a cache, the router reports and the drain waits for it
+([script](../knownissues/scripts/stale-router-withholds-retired-key)). What is left needs a router without caches whose peers are all another vendor's or cut off.
+
+**Why no fix exists there.** No message of such a router reaches the federation, so the CA cannot tell it from a dead one and must revoke in the end. Its peer's re-sign
+can come later than any such bound. If the router returns in between, over two cycles after the revocation, it is reachable and holds only routes under the revoked key:
+P4 forbids using them, and P2 dropping them. Taking them unsigned beforehand changes nothing, since they still depend on that key.

@@ -25,6 +25,16 @@ With the relay, keys reach every router that routes reach, so almost nothing is 
 
 A v0.3.0 neighbour is offered none of the deleted feature bits, and so treats the router as a standard peer with graceful restart.
 
+## Measurements
+
+On a machine with ten times more runnable threads than cores:
+
+| Measure | Result |
+|---|---|
+| Counting 950,000 retired routes for a status query | 19 to 24 ms under the table's read lock, in five runs |
+| Withdrawals at the third router in `full-mesh-loses-routes-when-signing-resumes` (20,000 prefixes, twice) | 40,000 without the iBGP query, and 0 with it |
+| The emergency of `first-key-delays-unrelated-emergency` | 8.4 s; it was 27.5 s on an idle machine |
+
 ## Found on the way
 
 Routes that a router withheld while it did not sign were not advertised when it signed again. `TestCutOffRouterStopsSigningWithAKeyThatAPeerNamesUntilAViewRefutesThat` covers that.
