@@ -99,6 +99,19 @@ func TestKilledRouterLeavesTheIslandWithItsLastSessionAndStillLinksItsPeers(t *t
 	assert.Equal(t, "a", f.listAwaited())
 }
 
+func TestRoutersThatFailTogetherLeaveTheIslandWithTheirLastOuterSession(t *testing.T) {
+	f := newIslandFixture()
+	f.sendReport("a", "b")
+	f.sendReport("b", "a", "c")
+	f.sendReport("c", "b", "d")
+	f.sendReport("d", "c")
+	f.now = f.now.Add(time.Second)
+	f.sendReport("a")
+	assert.Equal(t, "a", f.listAwaited())
+	f.sendReport("d", "c")
+	assert.Equal(t, "a b c d", f.listAwaited(), "they run, and b has not noticed the failure")
+}
+
 func TestEndedSessionLinksItsRoutersUntilItHasLingered(t *testing.T) {
 	f := newIslandFixture()
 	f.sendReport("a", "b")

@@ -2,6 +2,8 @@ package report
 
 import (
 	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
 )
 
 // maxReportSkew bounds the error in the order of two routers' reports, which reach the leader by different paths.
@@ -24,7 +26,7 @@ type vertex struct {
 	record   *routerRecord
 	isExempt bool
 	// isOverdue means that the router has missed its heartbeats. isSuspect means that it has not, but that a peer
-	// has lost its session with the router since the router's last report. isResponsive means that it has reported, and neither holds.
+	// has lost its session with the router or its site since their last report. isResponsive means that it has reported, and neither holds.
 	isOverdue, isSuspect, isResponsive bool
 	// isClaimed means that a router which has not missed its heartbeats has an established session with it.
 	isClaimed bool
@@ -35,8 +37,11 @@ type vertex struct {
 	// cluster is nil for a responsive router.
 	cluster   *cluster
 	component *component
-	// componentParent and clusterParent form two disjoint-set forests.
-	componentParent, clusterParent *vertex
+	// componentParent, clusterParent and siteParent form three disjoint-set forests.
+	componentParent, clusterParent, siteParent *vertex
+	// A site is a set of routers whose sessions with each other no report contradicts. At its root, lostAt is when
+	// a peer last lost a session with it, and confirmedAt the latest report of those of its routers that are not suspect.
+	lostAt, confirmedAt time.Time
 }
 
 // cluster is a set of unresponsive routers whose last reports link them. Either all may be running, or all have stopped.
@@ -73,11 +78,13 @@ func (a *Aggregator) buildTopology(now time.Time) *topology {
 	}
 	for index, record := range records {
 		v := &t.vertices[index]
-		*v = vertex{routerState: record.routerState, record: record, componentParent: v, clusterParent: v}
+		*v = vertex{routerState: record.routerState, record: record, componentParent: v, clusterParent: v, siteParent: v}
 		v.isExempt, v.isOverdue = t.isExempt(record.reporterID), a.isHeartbeatOverdue(now.Sub(record.lastReportAt))
 		t.byID[record.reporterID] = v
 	}
-	for _, step := range []func(*vertex){t.checkLiveness, t.checkForeignPeers, t.joinCluster, t.addToCluster, t.markPeers, t.assignRole} {
+	for _, step := range []func(*vertex){
+		t.checkLiveness, t.addToSite, t.checkSite, t.checkForeignPeers, t.joinCluster, t.addToCluster, t.markPeers, t.assignRole,
+	} {
 		for index := range t.vertices {
 			step(&t.vertices[index])
 		}
@@ -115,9 +122,30 @@ func (t *topology) forEachPeer(v *vertex, state sessionState, visit func(peer *v
 }
 
 func (t *topology) checkLiveness(v *vertex) {
-	if v.isReporting() {
-		t.forEachPeer(v, sessionEstablished, func(peer *vertex) { v.isSuspect = v.isSuspect || t.isContradicted(v, peer) })
+	if !v.isReporting() {
+		return
 	}
+	t.forEachPeer(v, sessionEstablished, func(peer *vertex) {
+		if t.isContradicted(v, peer) {
+			v.isSuspect, v.lostAt = true, clock.SelectLater(v.lostAt, peer.sessionsChangedAt)
+		} else if peer.isReporting() {
+			findRoot(v, getSiteParent).siteParent = findRoot(peer, getSiteParent)
+		}
+	})
+}
+
+func (t *topology) addToSite(v *vertex) {
+	root := findRoot(v, getSiteParent)
+	root.lostAt = clock.SelectLater(root.lostAt, v.lostAt)
+	if !v.isSuspect {
+		root.confirmedAt = clock.SelectLater(root.confirmedAt, v.lastReportAt)
+	}
+}
+
+// checkSite suspects routers that have failed together, such as a partitioned network, although only its borders have witnesses.
+func (t *topology) checkSite(v *vertex) {
+	root := findRoot(v, getSiteParent)
+	v.isSuspect = v.isSuspect || root.confirmedAt.Before(root.lostAt)
 	v.isResponsive = v.isReporting() && !v.isSuspect
 	v.record.wasResponsive = v.isResponsive
 }
@@ -163,6 +191,8 @@ func findRoot(v *vertex, getParent func(*vertex) **vertex) *vertex {
 }
 
 func getClusterParent(v *vertex) **vertex { return &v.clusterParent }
+
+func getSiteParent(v *vertex) **vertex { return &v.siteParent }
 
 func getComponentParent(v *vertex) **vertex { return &v.componentParent }
 
