@@ -15,10 +15,10 @@ but does not admit it, so the CA raises `ledger_not_written` until an upgraded o
 
 A run with three replicas of 8d20c4c showed that warning, an emergency that finished beside it, and the entry on all three after their upgrade.
 
-Open: the row is too short until the CA reaches the router, because only a CA writes what a router has done.
-`knownissues/scripts/restored-router-signs-after-reported-end` is expected to fail.
+The row stayed too short until the CA reached the router. Routers now report their signing key and the start of their process, and the repository's leader appends
+`key_resumed` for a process that started after its key's replacement (`knownissues/scripts/restored-router-signs-after-reported-end`).
 
-No exact row is possible: with the CA down, the ledger is the same whether or not the router was restored. Two upper bounds were tried in
+Without those reports no exact row was possible: with the CA down, the ledger was the same whether or not the router was restored. Two upper bounds were tried in
 `describeKey`, on a history without a restore, in which a key is replaced on day 28 and its drain is held until day 31.
 
 | Attempt | Result |

@@ -15,6 +15,7 @@ snapshot, at 19 ms for 6,000 routers; reports that change no session now only di
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | When has a router stopped? | When its peers have ended its sessions after its last report. | Missed heartbeats: 180 s, although BFD or a closed socket tells at once. A ping from the leader: one more message and timer, to save only routes that are doomed anyway. |
+| And routers that fail together? | A set whose sessions nobody contradicts has stopped if a peer has lost a session with it since any of its reports. | Each router on its own: the inner routers of a partitioned network vouched for its borders for 180 s. |
 | How long does an ended session link? | For the default hold time plus restart time, listed by the router and remembered by the leader. | One of the two alone: a restart makes the router forget its foreign peer, and an election the leader. |
 | Who stays in a drain after a split? | Each probe holds a set of components, which each snapshot maps to their successors. | A member set per key: routers × keys. No splits while a drain runs: one held drain would merge islands for 89 days. |
 | How do caches aggregate? | A watermark on the probes' numbers and at most 128 listed answers per report. A probe gets a new number when its island gains a router. | A bit per probe: still routers × keys. Sums per cache: most caches serve two routers. |
@@ -44,12 +45,29 @@ together with the bound for a dead router. Every counterexample is a route that 
 | 202200 | The leader changes in a drain that has outlasted the linger time, and a withdrawal is still stalled beyond the split. | The same |
 
 Those routes end with their sessions, and are `retired` until then. The invariant that is checked: no route over intact sessions is left, and no other either outside these
-four cases. It held in 30,000 schedules, 24,056 of them with a complete drain. The seeds are those of the model's first version.
+four cases. It held in 30,000 schedules, 24,056 of them with a complete drain. The seeds are those of the model's first version, and the final one
+passed 10,000 further schedules.
 
-Unit tests found two more. A router that claimed a new session before its peer had reported it looked dead, so a claim now needs a later change at the peer to be contradicted.
+With one safeguard removed at a time, 1,500 schedules catch the loss of the signer's own membership (seed 8), of silent peers (26), of the stored foreign peers (1134) and of ended
+sessions (1301). They miss the loss of the second wave's quiescence, the new leader's wait, the renumbering and the split components, which need races that the model rarely draws. Each of the eight fails a unit test.
+
+Unit tests found two more counterexamples. A router that claimed a new session before its peer had reported it looked dead, so a claim now needs a later change at the peer to be contradicted.
 And a cache did not summarize a heartbeat again when the router's island arrived, which cost a wave 60 s.
 
 ## Measurements
 
 On a machine with a load of about 200 on 32 cores, five routers, default timers, and a fault at a router of another island
 (`TestRouterOfAnotherIslandDelaysNoRolloverWithDefaultTimers`): 0.3 to 1.2 s per rollover, and 4.0 s if the leader had just been killed.
+A first key took 0.14 s, and the end of a quarantine 0.3 to 1.1 s.
+
+With 10 s cycles, one run each, the cases of the problem took 0.02 to 0.09 cycle, and 0.16 with the leader killed. An emergency on a router without a key, beside a stopped
+router, waited 60 s in `stage` on v0.3.0, and now switches at once.
+
+`BenchmarkWave` is the leader's work for one wave of every key, without HTTP and JSON, on the same loaded machine:
+
+| Routers | 1 key | 60% of them rolling |
+|---|---|---|
+| 600 | 1.5 ms | 2.8 ms |
+| 6,000 | 12 ms | 28 ms |
+
+Sending each probe to each cache of its island still takes caches × keys bytes. Nothing was measured on more than nine real routers.
