@@ -57,7 +57,7 @@ func (s *State) ListLostEntries(recovered *State) []Entry {
 		}
 	}
 	var lost []Entry
-	for _, entry := range slices.DeleteFunc(entries, recovered.hasEntry) {
+	for _, entry := range slices.DeleteFunc(entries, recovered.HasEntry) {
 		condition, isReversible := entry.getCondition()
 		if _, canAppend := rulesByKind[entry.Kind]; !canAppend || isReversible && entry.Position <= decidedUntil[condition] {
 			continue
@@ -133,7 +133,8 @@ func (s *State) findDecidedPositions(recovered *State) map[reversibleCondition]u
 	return decidedUntil
 }
 
-func (s *State) hasEntry(entry Entry) bool {
+// HasEntry reports whether s has entry, which is from another copy of the ledger, at its position.
+func (s *State) HasEntry(entry Entry) bool {
 	index := s.log.findIndexAfter(entry.Position - 1)
 	if index == s.log.countEntries() {
 		return false

@@ -1,12 +1,15 @@
 package repo
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca/follower"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -48,4 +51,34 @@ func TestOnlyACAWithoutLogsTakesTheLeaseBackAfterARecovery(t *testing.T) {
 		next := takenOver.computeSuccessor(api.LeaseRequest{Token: 3, Previous: previous, ReadsLogs: readsLogs}, 2)
 		require.Equal(t, readsLogs, next.Token == takenOver.Token)
 	}
+}
+
+func TestCAReturnsItsEntriesAfterARollbackEvenIfThePositionHasCaughtUp(t *testing.T) {
+	c, members := startCluster(t, firstASN)
+	c.killReplicas(allReplicas...)
+	images := mapIndexes(allReplicas, c.backUpDisk)
+	c.startReplicas(allReplicas...)
+	quarantineRouters := func(names ...string) {
+		for _, name := range names {
+			requireAppended(t, members[0].client, ledger.Entry{Kind: ledger.KindQuarantined, Member: firstASN, Router: name})
+		}
+	}
+	quarantineRouters("lost")
+	holder := follower.New(filepath.Join(t.TempDir(), "ledger"), firstASN)
+	holder.SetRepository(members[0].client)
+	testutil.WaitForSuccess(t, testTimeout, func() error { return holder.Synchronize(t.Context()) })
+
+	c.killReplicas(allReplicas...)
+	require.Error(t, holder.Synchronize(t.Context()))
+	for index, image := range images { // The files keep their inodes.
+		for _, file := range testutil.Must(os.ReadDir(image)) {
+			content := testutil.Must(os.ReadFile(filepath.Join(image, file.Name())))
+			require.NoError(t, os.WriteFile(filepath.Join(c.getDirectory(index), file.Name()), content, 0o600))
+		}
+	}
+	c.startReplicas(allReplicas...)
+	quarantineRouters("later", "latest")
+	testutil.WaitForSuccess(t, testTimeout, func() error { return holder.Synchronize(t.Context()) })
+	require.Len(t, c.readSummary(0).Routers, 3)
+	require.Len(t, holder.GetView().ListRouters(firstASN), 3)
 }

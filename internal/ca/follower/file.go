@@ -22,6 +22,7 @@ type cacheFile struct {
 	asn  uint32
 	// epoch is 0 if the file must be replaced. position is that of its last entry.
 	epoch, position uint64
+	restartCount    int
 }
 
 type fileHeader struct {
@@ -52,13 +53,13 @@ func (c *cacheFile) loadCopy(query ledger.Query) publication.LedgerCopy {
 	}
 	state := new(ledger.State).ApplyEntries(entries...)
 	// The first saveCopy replaces the file, which removes a damaged line.
-	return publication.LedgerCopy{Query: query, Epoch: header.Epoch, Position: state.GetPosition(), State: state}
+	return publication.LedgerCopy{Query: query, Epoch: header.Epoch, Position: state.GetPosition(), State: state, IsUnconfirmed: true}
 }
 
 func (c *cacheFile) saveCopy(latest publication.LedgerCopy) (err error) {
 	var lines bytes.Buffer
 	encoder := json.NewEncoder(&lines)
-	isReplaced := c.epoch != latest.Epoch
+	isReplaced := c.epoch != latest.Epoch || c.restartCount != latest.RestartCount
 	if isReplaced {
 		c.position = 0
 		err = encoder.Encode(fileHeader{fileVersion, c.asn, latest.Epoch})
@@ -74,7 +75,7 @@ func (c *cacheFile) saveCopy(latest publication.LedgerCopy) (err error) {
 	case len(entries) > 0:
 		err = appendToFile(c.path, lines.Bytes())
 	}
-	c.epoch = latest.Epoch
+	c.epoch, c.restartCount = latest.Epoch, latest.RestartCount
 	c.position = position
 	if err != nil {
 		c.epoch = 0

@@ -42,7 +42,7 @@ type View struct {
 type Follower struct {
 	mutex      sync.Mutex
 	repository Repository
-	// latest stays in its epoch until a later one has its entries.
+	// latest is replaced by a restarted copy only once that has its entries.
 	latest publication.LedgerCopy
 	view   View
 	// changed closes when the view's state changes.
@@ -93,20 +93,14 @@ func (f *Follower) getCopy() (Repository, publication.LedgerCopy) {
 // updateCopy reads the new entries, and waits up to wait for one.
 func (f *Follower) updateCopy(ctx context.Context, wait time.Duration) error {
 	repository, base := f.getCopy()
-	read, err := repository.UpdateLedgerCopy(ctx, base, wait)
-	for mergedEpoch := base.Epoch; err == nil && base.State != nil && read.Epoch != mergedEpoch; {
-		mergedEpoch = read.Epoch
-		if err := repository.PushEntries(ctx, base.State.ListLostEntries(read.State)); err != nil {
-			return fmt.Errorf("push the entries that the repository has lost: %w", err)
-		}
-		read, err = repository.UpdateLedgerCopy(ctx, read, 0)
-	}
-	if err != nil {
-		return err
-	}
+	read, err := readAndMerge(ctx, repository, base, wait)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if read.Epoch == f.latest.Epoch && read.Position < f.latest.Position || read.Epoch != f.latest.Epoch && base.Epoch != f.latest.Epoch {
+	if err != nil {
+		f.latest.IsUnconfirmed = true
+		return err
+	}
+	if base.RestartCount != f.latest.RestartCount || read.RestartCount == base.RestartCount && read.Position < f.latest.Position {
 		return nil // A concurrent read has returned more.
 	}
 	previous := f.view
@@ -116,6 +110,20 @@ func (f *Follower) updateCopy(ctx context.Context, wait time.Duration) error {
 		f.changed = make(chan struct{})
 	}
 	return nil
+}
+
+func readAndMerge(
+	ctx context.Context, repository Repository, base publication.LedgerCopy, wait time.Duration,
+) (publication.LedgerCopy, error) {
+	read, err := repository.UpdateLedgerCopy(ctx, base, wait)
+	for mergedCount := base.RestartCount; err == nil && base.State != nil && read.RestartCount != mergedCount; {
+		mergedCount = read.RestartCount
+		if err := repository.PushEntries(ctx, base.State.ListLostEntries(read.State)); err != nil {
+			return read, fmt.Errorf("push the entries that the repository has lost: %w", err)
+		}
+		read, err = repository.UpdateLedgerCopy(ctx, read, 0)
+	}
+	return read, err
 }
 
 // Synchronize returns once the view has every entry that precedes the call.

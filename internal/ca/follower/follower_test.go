@@ -33,7 +33,7 @@ func (r *mockRepository) UpdateLedgerCopy(
 		return previous, publication.ErrNoLedger
 	}
 	return publication.LedgerCopy{Query: previous.Query, Epoch: r.epoch, Position: r.state.GetPosition(), Time: time.Now(),
-		State: r.state}, nil
+		State: r.state, RestartCount: int(r.epoch)}, nil
 }
 
 func (r *mockRepository) AppendEntries(_ context.Context, entries ...ledger.Entry) (result api.LedgerResult, err error) {

@@ -120,16 +120,34 @@ type LedgerCopy struct {
 	Time time.Time
 	// State is nil before the first read.
 	State *ledger.State
+	// RestartCount increases whenever the repository has lost entries, so that the copy had to start again.
+	RestartCount int
+	// IsUnconfirmed makes the next update check that the repository still has the last entry. A rollback of its disks keeps the epoch,
+	// and the position may have caught up. Set it after any interruption.
+	IsUnconfirmed bool
 }
 
-// UpdateLedgerCopy returns previous brought up to date. With wait above 0 it long-polls that long, at most
-// 20 seconds, for a new entry. If the result has another Epoch, the repository was recovered, and the caller
-// should push previous.State.ListLostEntries(result.State).
+func (c LedgerCopy) restartCopy() LedgerCopy {
+	return LedgerCopy{Query: c.Query, State: &ledger.State{}, RestartCount: c.RestartCount + 1}
+}
+
+// UpdateLedgerCopy returns previous brought up to date. With wait above 0 it long-polls that long, at most 20 seconds, for a new entry.
+// If the result has another RestartCount, the caller should push previous.State.ListLostEntries(result.State).
 func (c *Client) UpdateLedgerCopy(ctx context.Context, previous LedgerCopy, wait time.Duration) (LedgerCopy, error) {
 	next := previous
 	if next.State == nil {
-		next = LedgerCopy{Query: previous.Query, State: &ledger.State{}}
-		wait = 0
+		next, wait = LedgerCopy{Query: previous.Query, State: &ledger.State{}}, 0
+	} else if last := next.State.GetPosition(); next.IsUnconfirmed && last > 0 {
+		read := api.LedgerRead{Query: next.Query, Limit: 1, Epoch: next.Epoch}
+		read.After = last - 1
+		page, err := c.ReadLedgerPage(ctx, read)
+		if err != nil {
+			return previous, err
+		}
+		next.Position = last // After a rollback, the positions since then may have other entries.
+		if page.Position < previous.Position || len(page.Entries) == 0 || !next.State.HasEntry(page.Entries[0]) {
+			next, wait = next.restartCopy(), 0
+		}
 	}
 	for {
 		read := api.LedgerRead{Query: next.Query, Limit: api.MaxLedgerPageLength, WaitSeconds: wait.Seconds(), Epoch: next.Epoch}
@@ -139,13 +157,11 @@ func (c *Client) UpdateLedgerCopy(ctx context.Context, previous LedgerCopy, wait
 		switch {
 		case err != nil:
 			return previous, err
-		case next.Position != 0 && page.Epoch != next.Epoch:
-			next = LedgerCopy{Query: previous.Query, State: &ledger.State{}}
-		case page.Position < next.Position:
-			return previous, fmt.Errorf("the ledger is at position %d, but has been at %d; run `pathseal repo recover`",
-				page.Position, next.Position)
+		case next.Position != 0 && page.Epoch != next.Epoch || page.Position < next.Position:
+			next = next.restartCopy()
 		default:
-			next = LedgerCopy{previous.Query, page.Epoch, page.Next, page.Time, next.State.ApplyEntries(page.Entries...)}
+			next.Epoch, next.Position, next.Time, next.IsUnconfirmed = page.Epoch, page.Next, page.Time, false
+			next.State = next.State.ApplyEntries(page.Entries...)
 			if page.Next >= page.Position {
 				return next, nil
 			}
