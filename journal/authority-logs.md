@@ -32,6 +32,17 @@ holders that push what the repository lacks. [member-log](member-log.md) and [fe
 
 Two lost branches that both changed one subject have no order: the one that returns first wins. Ordering them by time would bring back the clocks that the logs replace.
 
+## Disasters in the simulator
+
+160 seeds of `unrestricted` from 7000 on, each with a recovery or a fault on all five replicas, lost no freeze, quarantine, ROA change or rollover. Nine had another finding:
+
+| Seeds | Finding | Reading |
+|---|---|---|
+| 7062, 7146, 7192, 7292 | A revoked key was valid again | By the steps, every holder was wiped, restored or down. In 7146 routers that had the record kept refusing a key that its CA no longer knew as revoked. |
+| 7169 | The same, after a rollback | Only a standby's copy of the ledger had it, and copies were pushed only in a new epoch. A CA now checks its last entry after each interruption. |
+| 7205, probably 7047 | A retired key stayed in a view | Every copy of its record was lost, so its retirement seems to have started again at the restored withdrawal. |
+| 7273, 7293 | No quorum at the end; the audit's P2 and P3 | Not traced. 7273 recovered without two replicas while a third was stopped. |
+
 ## An emergency's path
 
 A lab of 14 nodes, with `strace -e inject=fsync,fdatasync:delay_exit=` attached to each. The time runs from the start of `rollover start --emergency` until a
