@@ -109,6 +109,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 
 | Entry | Decision | Gain |
 |---|---|---|
+| [virtual-time](virtual-time.md) | The federation in one deterministic process, through a replaceable host and a few changes to the runtime | Two virtual hours per minute; six known issues and nine of 12 mutants found |
 | [lab-scale](lab-scale.md) | A loopback address per lab, and a supervisor per 256 nodes | 1,994 processes on one machine |
 | [fault-scenarios](fault-scenarios.md) | Faults act from outside the daemons, at a rollover's phases | Soaks of over 10,000 rollovers and 1,000 faults without a violation |
 | [audit](audit.md) | Check root causes strictly, and consequences by time window | Caught five planted bugs; the windows were since replaced |

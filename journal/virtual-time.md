@@ -1,0 +1,74 @@
+# The federation on virtual time
+
+## Problem
+
+The tests waited in real time, with cycles of 3 s. They never ran the default timers or a 30-day schedule, a failure did not repeat, and
+1,345 random faults had found two of 136 bugs. A prototype had run 46 nodes in one `testing/synctest` bubble, with hard-wired substitutions.
+
+## What is injected, and how
+
+| Option | Cost | Outcome |
+|---|---|---|
+| A clock, network and disk in every constructor | About 200 calls of `time.Now`, `Since` and `Until` in the daemons, plus those inside `crypto/tls`, `crypto/x509` and `context` | Not built: it changes most files, and still cannot pause or kill a node |
+| One process-wide `host.Host` that `main` installs | 29 files; one interface call per socket transfer | Chosen for TCP, the boot clock, the boot ID, netlink and `fsync`. `forbidigo` keeps it true. |
+| Insertions into the runtime, in the simulator's build only | 18 insertions and 80 new lines; a new Go release may move an anchor | Chosen for what belongs to the runtime |
+
+`bench ingest --prefixes 100000`, before and after the injection, alternately on a busy machine, in routes per CPU second:
+signed 51,710, 39,379 and 44,950 against 45,457, 41,740 and 52,824; unsigned 1.42, 1.25 and 1.49 million against 1.25, 1.22 and 1.43.
+The unsigned figure was lower in each pair, by 2 to 12%, while runs of one binary differed by up to 31%. It was not repeated on an idle machine.
+
+`testing/synctest` alone lacks four things:
+
+- **Processes.** Cancelling a context is an orderly stop, not a crash. With the insertions, goroutines and timers belong to a process, and the
+  scheduler holds back the wake-ups of a frozen one. That gives SIGSTOP and SIGKILL at any blocking point, and tells the host who calls.
+- **A wall clock per machine,** beside a monotonic one.
+- **Waits for a mutex.** They stop virtual time, so a contended lock that is held across a flush or a request would hang the run.
+- **Determinism.** One processor, no preemption, garbage collection only while all goroutines are blocked, and seeded `select`, map and timer
+  orders. Two runs of a scenario write the same log, at a load average above 200 too. Reduction and a fixed set of seeds depend on that.
+
+So the wall clock is not injected from `main`, as had been planned.
+
+## Speed
+
+An idle federation of 24 nodes costs about 0.5 s of CPU per virtual minute, spread over Raft's heartbeats, lease renewals and polls. That is per second, not
+per cycle, so 85% of the `promised` seeds use a cycle of 30 s and take 5 to 15 s. At this rate 60 days take ten hours or more.
+
+| Way to run 60 days | Result |
+|---|---|
+| Round every timer up to a multiple of 20 s between faults | 0.13 s per minute, so three hours. TLS handshakes took 22% of that. Removed. |
+| The same with 4 minutes and a cycle of an hour | A day did not finish in 100 s, and CAs lost their leases |
+| Pause every node between faults | 21 minutes on a saturated machine. Chosen: the clocks, schedules and expiries are real, but the nodes run for an estimated 1 to 2% of the time. |
+
+The run had 42 faults and no finding, on v0.3.0's CAs. Each of three routers changed its key at least twice, seven times in all.
+
+## Power
+
+Measured on v0.3.0 with the injection points. The generator has no sequence of a known issue. Its themes (isolation, outages of replicas, a return to a backup)
+and three rules were written with the list of known issues at hand, after 45 seeds of independent faults had found none of them.
+
+About 230 `unrestricted` seeds then found six known issues:
+
+| Issue | Rule | Basis of the attribution |
+|---|---|---|
+| 444 | `key_replaced_unasked` | Reduced from 16 steps to the issue's three |
+| 283 | `revoked_key_valid` | Reduced to six steps |
+| 12 | `repository_unavailable` | Three steps as generated |
+| 11 | `revoked_key_valid` | The steps, not reduced |
+| 355 | `revoked_signer_used` | The finding, not reduced |
+| 363 | `not_converged` | The alarm `ca_not_certified`, not reduced |
+
+Most other known issues need another vendor's router, a standard cache, v0.2.0 or a reload, which the simulator lacks. Issues 42, 72, 259 and 404 need a peer that
+delays UPDATEs while its session stays up; throttling did not produce them.
+
+`go test ./mutants -run SimulatorFinds -seeds 25` ran `promised` seeds on the 12 distinct mutants of P2 to P5, and found nine, at seeds 1, 1, 1, 2, 3, 3, 6, 17 and 17.
+One of the nine failed the lab's start, and the last two share an edit. It missed the absent drain gate, a key that is listed as revoked too early,
+and reads without confirmation. These mutants are bugs that the audit must see, not variants of the known issues.
+
+On the redesigned code, new seeds found that `key revoke` reached routers before the CA's event of its request, which failed the audit. Real labs had hidden that
+inside their allowance for clock skew. The audit now dates a revocation from the request. The scenarios of 11, 283, 355, 363 and 444 pass there, and are saved as tests.
+
+## What failed
+
+- The first model required a replaced key to leave every view within a cycle. A retired key may stay for 1.5.
+- The audit knows nothing of revocations by the federation, so such scenarios have only the model as a judge.
+- No real-time test was moved. Most use signals, mock peers on real sockets or other programs, and a lab with 3 s cycles is bound by CPU rather than by waiting.
