@@ -15,7 +15,8 @@ The tests waited in real time, with cycles of 3 s. They never ran the default ti
 
 `bench ingest --prefixes 100000`, before and after the injection, alternately on a busy machine, in routes per CPU second:
 signed 51,710, 39,379 and 44,950 against 45,457, 41,740 and 52,824; unsigned 1.42, 1.25 and 1.49 million against 1.25, 1.22 and 1.43.
-The unsigned figure was lower in each pair, by 2 to 12%, while runs of one binary differed by up to 31%. It was not repeated on an idle machine.
+Since the unsigned figure was lower in each pair, four more pairs ran with 400,000 prefixes in the other order: 1.53, 1.52, 1.72 and 1.76 million
+against 1.70, 1.54, 1.60 and 1.65. No cost shows within that noise.
 
 `testing/synctest` alone lacks four things:
 
