@@ -46,7 +46,7 @@ func startChain(t testing.TB, prefixCount int, formatFlag string) *chainLab {
 
 // revokeDuringStorm revokes x's key while a re-signs its table, and returns how long after its neighbour each
 // router of the chain applied the revocation. Every router must keep all routes valid.
-func (l *chainLab) revokeDuringStorm() (delays []time.Duration) {
+func (l *chainLab) revokeDuringStorm(beforeRevocation func()) (delays []time.Duration) {
 	l.rollKey("x") // It has a key again.
 	revoked := testutil.Must(l.fetchStatus("x")).SigningSKI
 	var storm api.Rollover
@@ -76,6 +76,7 @@ func (l *chainLab) revokeDuringStorm() (delays []time.Duration) {
 			}
 		})
 	}
+	beforeRevocation()
 	l.runJSON(nil, "rollover", "start", "x", "--emergency", "--quarantine")
 	group.Wait()
 	assert.Equal(l.t, api.DrainComplete, l.waitForResult(storm.ID).DrainResult)
@@ -91,24 +92,32 @@ func TestChainWithoutCachesFollowsARevocationDuringAStorm(t *testing.T) {
 		skipIfShort(t)
 		chain := startChain(t, 10_000, formatFlag)
 		chain.blockCaches(chainRouters...)
-		chain.revokeDuringStorm()
+		chain.revokeDuringStorm(func() {})
 		labtest.RunJSON(t, nil, "lab", "audit", chain.Directory)
 	})
 }
 
 // BenchmarkRelayedRevocation measures how long after its neighbour a router without caches applies a revocation, during a full-table storm.
+// It is already relayed, or its connections have just gone silent and it has yet to detect that.
 func BenchmarkRelayedRevocation(b *testing.B) {
 	for _, format := range []string{"packed", "bgpsec"} {
 		b.Run(format, func(b *testing.B) {
 			chain := startChain(b, 950_000, "--signature-format="+format)
-			chain.blockCaches(chainRouters...)
-			var delays []time.Duration
+			var relayed, undetected []time.Duration
 			for b.Loop() {
-				delays = append(delays, chain.revokeDuringStorm()...)
+				var heal func()
+				undetected = append(undetected, chain.revokeDuringStorm(func() { heal = chain.blockCaches(chainRouters...) })...)
+				relayed = append(relayed, chain.revokeDuringStorm(func() {})...)
+				heal()
+				for _, name := range chainRouters {
+					chain.waitForRelayPeers(name)
+				}
 			}
-			slices.Sort(delays)
-			b.ReportMetric(float64(delays[len(delays)/2].Milliseconds()), "median-ms")
-			b.ReportMetric(float64(delays[len(delays)-1].Milliseconds()), "max-ms")
+			for name, delays := range map[string][]time.Duration{"relayed": relayed, "undetected": undetected} {
+				slices.Sort(delays)
+				b.ReportMetric(float64(delays[len(delays)/2].Milliseconds()), name+"-median-ms")
+				b.ReportMetric(float64(delays[len(delays)-1].Milliseconds()), name+"-max-ms")
+			}
 		})
 	}
 }

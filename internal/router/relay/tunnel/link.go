@@ -206,6 +206,9 @@ func (l *Link) forwardStream(ctx context.Context, accepted *stream) {
 	s := l.service
 	s.mutex.Lock()
 	address := s.table.FindAddress(&l.state, accepted.state.Path)
+	if address != "" {
+		s.unanswered[accepted] = true
+	}
 	s.mutex.Unlock()
 	if address == "" {
 		if next := s.openStream(&l.state, accepted.state.Path); next != nil {

@@ -24,6 +24,8 @@ type Service struct {
 	mutex sync.Mutex
 	table relay.Table
 	links map[*relay.Link]*Link
+	// unanswered holds the streams that are connected to a cache from which they have no byte yet.
+	unanswered map[*stream]bool
 	// probeVersion is the last argument of SetState.
 	probeVersion uint64
 }
@@ -33,7 +35,7 @@ func NewService(asn uint32) *Service {
 	id := relay.NodeID(rand.Uint64()) //nolint:gosec // It detects loops and is no secret.
 	return &Service{
 		announced: make(chan struct{}, 1), dialled: make(chan struct{}, 1),
-		table: relay.Table{ID: id, ASN: asn}, links: map[*relay.Link]*Link{},
+		table: relay.Table{ID: id, ASN: asn}, links: map[*relay.Link]*Link{}, unanswered: map[*stream]bool{},
 	}
 }
 
@@ -46,6 +48,12 @@ func (s *Service) SetState(caches []relay.Cache, position model.Position, probeV
 	if hasNewPaths || position != s.table.Position || probeVersion != s.probeVersion {
 		s.table.Caches, s.table.Position, s.probeVersion = caches, position, probeVersion
 		s.scheduleAnnouncements(hasNewPaths)
+	}
+	// The client tries another path at once, instead of after its timeout.
+	for waiting := range s.unanswered {
+		if s.table.FindAddress(&waiting.link.state, waiting.state.Path) == "" {
+			waiting.closeLocked()
+		}
 	}
 }
 

@@ -44,6 +44,7 @@ func (s *stream) Read(buffer []byte) (int, error) {
 func (s *stream) Write(data []byte) (writtenLength int, err error) {
 	s.changed.L.Lock()
 	defer s.changed.L.Unlock()
+	delete(s.link.service.unanswered, s)
 	for {
 		length, err := s.state.Write(data[writtenLength:])
 		notify.Send(s.link.outputChanged)
@@ -58,13 +59,19 @@ func (s *stream) Write(data []byte) (writtenLength int, err error) {
 func (s *stream) Close() error {
 	s.changed.L.Lock()
 	defer s.changed.L.Unlock()
+	s.closeLocked()
+	return nil
+}
+
+// closeLocked requires the service's mutex.
+func (s *stream) closeLocked() {
+	delete(s.link.service.unanswered, s)
 	s.state.Close()
 	if s.recordEnd != nil {
 		s.recordEnd()
 		s.recordEnd = nil
 	}
 	notify.Send(s.link.outputChanged)
-	return nil
 }
 
 // waitUntilEnded returns once either side has closed the stream.
