@@ -42,11 +42,14 @@ func findPreset(name string) (preset, error) {
 	case "storm":
 		return preset{tierSizes: []int{2, 3, 6, 3, 2}, routerCount: 24, signingRouterCount: 24, prefixCount: 950_000, minPathLength: 4,
 			maxRoutersPerNetwork: 3, providerProbability: 0.15, peerProbability: 0.1, transitCustomerCount: 4}, nil
+	case "regional":
+		return preset{tierSizes: []int{3, 8, 20, 49}, routerCount: 240, signingRouterCount: 144, prefixCount: 10_000, minPathLength: 4,
+			maxRoutersPerNetwork: 8, providerProbability: 0.3, peerProbability: 0.2, sessionProbability: 0.15}, nil
 	case "norrland":
 		return preset{tierSizes: []int{6, 30, 110, 274}, routerCount: 1700, signingRouterCount: 595, prefixCount: 950_000, minPathLength: 4,
 			maxRoutersPerNetwork: 20, providerProbability: 0.3, peerProbability: 0.25, sessionProbability: 0.15}, nil
 	}
-	return preset{}, config.InputErrorf("preset %q is unknown: expected small, storm or norrland", name)
+	return preset{}, config.InputErrorf("preset %q is unknown: expected small, storm, regional or norrland", name)
 }
 
 // Generate returns the named preset. A prefixCount of 0 selects the preset's own.

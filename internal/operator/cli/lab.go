@@ -93,7 +93,7 @@ func newLabInitCommand() *cobra.Command {
 
 func addTopologyFlags(command *cobra.Command, options *lab.TopologyOptions) {
 	flags := command.Flags()
-	flags.StringVar(&options.Preset, "preset", "", "generate the topology `NAME`: small, storm or norrland")
+	flags.StringVar(&options.Preset, "preset", "", "generate the topology `NAME`: small, storm, regional or norrland")
 	flags.StringVar(&options.TopologyDirectory, "topology", "", "read as-rel.txt, pfx2as.txt, routers.csv and links.csv from `INPUT_DIR`")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the preset")
 	flags.IntVar(&options.PrefixCount, "prefixes", 0, "number of prefixes (default: that of the preset)")
