@@ -1,5 +1,6 @@
 // Package demo owns "pathseal demo": a temporary small lab that goes through both kinds of
-// rollover under route churn, receives a forged path, and is audited.
+// rollover beside a stopped router and one without caches, under route churn,
+// receives a forged path, and is audited.
 package demo
 
 import (
@@ -7,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/lab"
@@ -25,6 +27,8 @@ const (
 	churnUpdateCount = 200
 	churnCycleCount  = 0.3
 	maxCycleCount    = 12
+	// faultCycleCount is how long the two faults last.
+	faultCycleCount = 0.6
 )
 
 // Run returns the audit of the demonstration. Its processes have exited when it returns.
@@ -50,7 +54,7 @@ func Run(ctx context.Context, format lab.FormatOptions, reporter *progress.Repor
 	return report, err
 }
 
-// buildScenario rolls the keys at both ends of the link that carries the forgery.
+// buildScenario rolls the keys at both ends of the link that carries the forgery. One of them has only the relay.
 func buildScenario(ctx context.Context, m *inventory.Inventory) (*scenario.Scenario, error) {
 	prefixes := make([][]api.Origination, len(m.Networks))
 	for index, network := range m.Networks {
@@ -65,13 +69,34 @@ func buildScenario(ctx context.Context, m *inventory.Inventory) (*scenario.Scena
 		return nil, err
 	}
 	forgery.After = &scenario.Dependency{Event: "emergency", Phase: scenario.PhaseFinished}
+	stopped := findRouterOutsideIsland(m, m.FindNode("router:"+forgery.Sender))
+	if stopped == nil {
+		return nil, errors.New("the lab has only one island of signing routers")
+	}
 	return &scenario.Scenario{CycleCount: maxCycleCount, StopWhenIdle: true, Events: []scenario.Event{
 		buildChurn(m, prefixes),
+		{ID: stopped.Name + " is stopped", Type: scenario.TypeCrash, Node: stopped.ID, Duration: new(faultCycleCount)},
+		{ID: forgery.Receiver + " has no caches", Type: scenario.TypePartition, Scope: scenario.ScopeCacheRouter,
+			Isolated: []string{"router:" + forgery.Receiver}, Duration: new(faultCycleCount)},
 		{ID: "scheduled", At: churnCycleCount / 20, Type: scenario.TypeScheduledRollover, Router: forgery.Sender},
 		{ID: "emergency", Type: scenario.TypeEmergencyRollover, Router: forgery.Receiver,
 			After: &scenario.Dependency{Event: "scheduled", Phase: scenario.PhaseFinished}},
 		forgery,
 	}}, nil
+}
+
+// findRouterOutsideIsland returns a signing router that no chain of signing routers links to member, or nil.
+func findRouterOutsideIsland(m *inventory.Inventory, member *inventory.Node) *inventory.Node {
+	island := []*inventory.Node{member}
+	for index := 0; index < len(island); index++ {
+		for _, neighbour := range m.ListNeighbours(island[index]) {
+			if neighbour.Signing && !slices.Contains(island, neighbour) {
+				island = append(island, neighbour)
+			}
+		}
+	}
+	others := m.FilterNodes(func(node *inventory.Node) bool { return node.Signing && !slices.Contains(island, node) })
+	return append(others, nil)[0]
 }
 
 // buildForgery alters the longest signed path to the first prefix of any network.
