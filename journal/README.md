@@ -38,6 +38,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [view-selection](view-selection.md) | One cache's view at a time; a first view must be read after the start | No revoked key returns through a lagging cache |
 | [rtr-extensions](rtr-extensions.md) | Position, age and reports as extra PDUs after ALPN | They change atomically with the keys, and standard peers see none |
 | [rpki-validation](rpki-validation.md) | Cache what does not depend on time, and walk the whole tree | A key change among 950,000 payloads: 1,452 ms to 1.1 ms |
+| [relay](relay.md) | The RTR session of a router without caches runs through its BGP peers | Such a router stays fresh, and needs no fallback |
 | [unsigned-fallback](unsigned-fallback.md) | A router that cannot get a key asks for those routes unsigned | A cut-off router loses none of 950,000 routes |
 | [one-fallback](one-fallback.md) | Only a stale router takes a session unsigned; `retired` is a derived label | Four messages and three reasons fewer |
 | [retired-keys](retired-keys.md) | Routes under a retired key stay as unsigned ones; revoked signers are asked too | Four reproductions lose no route |

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -202,4 +203,31 @@ func TestRelayCanBeTurnedOff(t *testing.T) {
 	assert.Empty(t, star.listRelayPeers("c"))
 	heal()
 	star.waitForSignedRoutes()
+}
+
+func TestMissingFederationCacheRaisesAlarms(t *testing.T) {
+	star := startStar(t, false)
+	node := star.FindNode("router:c")
+	editSettings(star.testLab, node, func(settings *router.Config) { settings.Caches = settings.Caches[:1] })
+	star.runJSON(nil, "config", "reload", "router", "c")
+	star.waitForAlarm(node, "federation_cache_missing")
+	hasAlarm := func() bool { return strings.Contains(star.runCommand("health").Stdout, "no cache of the federation") }
+	assert.False(t, hasAlarm())
+	star.crashNode("cache:backup-0")
+	restart := star.crashNode("cache:backup-1")
+	testutil.WaitUntil(t, starTimeout, "the leader raises the alarm", hasAlarm)
+	restart()
+	testutil.WaitUntil(t, starTimeout, "the alarm ends", func() bool { return !hasAlarm() })
+}
+
+func TestConfiguredIdentityLetsARouterWithAnEmptyDiskUseTheRelay(t *testing.T) {
+	star := startStar(t, false)
+	node := star.FindNode("router:c")
+	editSettings(star.testLab, node, func(settings *router.Config) { settings.Caches[1].Identity = "pathseal://federation/cache/backup-0" })
+	star.blockCaches("c")
+	star.killNode(node)
+	require.NoError(t, star.supervisor.WipeData(t.Context(), node))
+	star.startNode(node)
+	star.waitForRelayPeers("c", "b")
+	star.waitForBest(starValid, "c")
 }

@@ -16,6 +16,7 @@ import (
 
 // Alarm codes.
 const (
+	alarmNoFederationCache  = "federation_cache_missing"
 	alarmNoQuorum           = "repo_no_quorum"
 	alarmReplicaUnreachable = "repo_replica_unreachable"
 	alarmRolledBack         = "repo_rolled_back"
@@ -99,6 +100,7 @@ func (r *replica) monitorAlarms(ctx context.Context) error {
 	defer ticker.Stop()
 	var wasLeaderless, hadFailures bool
 	manifests := expiryMonitor{}
+	hadFederationCacheAt := time.Now()
 	for {
 		select {
 		case <-ticker.C:
@@ -120,6 +122,11 @@ func (r *replica) monitorAlarms(ctx context.Context) error {
 		r.process.Alarms.Set(wasLeaderless && !hasLeader(view), alarmNoQuorum, daemon.SeverityCritical, r.explainView(view))
 		r.process.Alarms.Set(hadFailures && len(failures) > 0, alarmReplicaUnreachable, daemon.SeverityWarning,
 			strings.Join(failures, "; "))
+		if !r.reports.LacksFederationCache() {
+			hadFederationCacheAt = time.Now()
+		}
+		r.process.Alarms.Set(time.Since(hadFederationCacheAt) > time.Duration(r.cycle), alarmNoFederationCache, daemon.SeverityWarning,
+			"no cache of the federation has reported for a cycle, so routers cannot reach a cache through other networks; run two")
 		wasLeaderless = !hasLeader(view)
 		hadFailures = len(failures) > 0
 	}

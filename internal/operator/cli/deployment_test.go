@@ -132,7 +132,8 @@ wait_until has_output ca_not_certified pathseal health --server 127.0.3.10:8443 
 has_output ca_not_certified pathseal health --server 127.0.3.10:8443 --credentials as64501/tls/operator
 wait_until has_output 'is revoked' pathseal schedule freeze --server 127.0.3.10:8443 --credentials as64501/tls/operator
 
-stop_daemon as64501/cache1; stop_daemon as64501/kiruna; start_daemon router as64501/kiruna
+for node in federation/cache1 federation/cache2 as64501/cache1; do stop_daemon $node; done
+stop_daemon as64501/kiruna; start_daemon router as64501/kiruna
 wait_until has_output tls_credentials_revoked pathseal health --server 127.0.3.1:8443 --credentials federation/tls/operator
 has_output 'is revoked' announce_prefix
 `)

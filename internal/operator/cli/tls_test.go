@@ -17,6 +17,7 @@ member_nodes='127.0.2.10:8443 127.0.2.20:8443 127.0.2.1:8443'
 replace_tls_root() {
   pathseal federation replace-tls-root federation
   for index in 1 2 3 4 5; do pathseal tls issue federation repo repo$index --output federation/tls/repo$index; done
+  for index in 1 2; do pathseal tls issue federation cache cache$index --output federation/tls/cache$index; done
   pathseal tls issue federation ca trust-anchor --output federation/tls/ca
   pathseal tls issue federation operator noc --output federation/tls/operator
   for member in 64500/umea 64501/kiruna; do
@@ -63,7 +64,8 @@ pathseal tls issue as64500 operator bertil --output leaked-credentials
 pathseal tls revoke as64500 operator bertil
 is_refused leaked-credentials $member_nodes
 cp federation/ca.pem as64500/ca.pem
-# The cache stays down, so the restarted router has only its own disk.
+# The caches stay down, so the restarted router has only its own disk.
+stop_daemon federation/cache1; stop_daemon federation/cache2
 stop_daemon as64500/cache1; stop_daemon as64500/umea; start_daemon router as64500/umea
 stop_daemon as64500/ca; start_daemon ca as64500/ca
 is_refused leaked-credentials 127.0.2.10:8443 127.0.2.1:8443
