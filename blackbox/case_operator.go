@@ -159,8 +159,11 @@ func (l *caseLab) expectRouteEverywhere(checkName string, prefix netip.Prefix, i
 	l.recordOutcome(checkName, holds, "routers have %s: %v, expected %t", prefix, hasRoute, isExpected)
 }
 
-// expectAlarm checks that some node raises the alarm code within three cycles.
+// expectAlarm checks that some node raises the alarm code within three cycles. A relayed router has another alarm than a cut-off one.
 func (l *caseLab) expectAlarm(code string) {
+	if l.keepsRelay && (code == "unsigned_fallback" || code == "bgpsec_disabled") {
+		code = "caches_unreachable"
+	}
 	var nodes []struct{ Alarms []struct{ Code string } }
 	holds := waitUntil(3*l.Cycle, func() bool {
 		_ = l.runCommand(&nodes, "health --request-timeout 2s") // It exits with 1 if there is an alarm.

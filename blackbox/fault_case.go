@@ -72,6 +72,8 @@ type caseLab struct {
 	// undoFunctions holds the result of each startFaults.
 	undoFunctions []func()
 	probeCount    int
+	// keepsRelay makes cutOffRouters block only the caches.
+	keepsRelay bool
 	// federationSKIs lists the keys that the federation has revoked.
 	federationSKIs []string
 	// unrecordedSKIs lists the keys of a revoked member whose entries "repo recover" has lost. No CA may restore those.
@@ -194,8 +196,11 @@ func (l *caseLab) crashNodes(nodeIDs ...string) (restart func()) {
 	return l.startFaults("crash --node %s", nodeIDs...)
 }
 
-// cutOffRouters partitions routers from their caches and from the relay. BGP and key delivery continue.
+// cutOffRouters partitions routers from their caches and, unless keepsRelay is set, from the relay. BGP and key delivery continue.
 func (l *caseLab) cutOffRouters(names ...string) (heal func()) {
+	if l.keepsRelay {
+		return l.startFaults("partition --scope cache_router --isolated router:%s", names...)
+	}
 	return l.startFaults("partition --scope view --isolated router:%s", names...)
 }
 

@@ -21,6 +21,7 @@ func TestFaultCases(t *testing.T) {
 	seed := drawSeed(t)
 	cases := slices.Concat(recoveryCases, fallbackCases, authorityCases, lifetimeCases,
 		ledgerCases, originCases, retirementCases, formatCases, kernelCases)
+	cases = append(cases, listRelayedCases(cases)...)
 	for _, format := range parseFormats(t, *caseFormatsFlag) {
 		for _, c := range cases {
 			t.Run(format+"/"+c.name, func(t *testing.T) {

@@ -105,6 +105,7 @@ func (l *lab) planInterval(name string, random *rand.Rand) *plan {
 		p.addRandomFault(2, "ca", first.ASN)
 	case "cut_off":
 		p.addFault(3, 4, "partition --isolated router:%s --scope view", signers[4].Name)
+		p.faults = append(p.faults, "partition --scope cache_router --duration 4 --isolated router:"+signers[3].Name)
 		p.addFault(2, 4, selectRandom(random, "partition --isolated as:%d", "pause --node as:%d",
 			"partition --isolated cache:%d,cache:backup-0,cache:backup-1 --scope repository"), second.ASN)
 	case "emergencies":

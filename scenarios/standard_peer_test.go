@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -26,10 +27,13 @@ type standardPeerLab struct {
 	addedPrefixCount byte
 }
 
-func startStandardPeerLab(t *testing.T, gracefulRestart []byte) *standardPeerLab {
+// startStandardPeerLab also leaves b the sessions with keptPeers.
+func startStandardPeerLab(t *testing.T, gracefulRestart []byte, keptPeers ...string) *standardPeerLab {
 	l := &standardPeerLab{starLab: startStar(t, false)}
 	for _, name := range []string{"a", "c", "l"} {
-		l.runJSON(nil, "peer", "shutdown", name, "b")
+		if !slices.Contains(keptPeers, name) {
+			l.runJSON(nil, "peer", "shutdown", name, "b")
+		}
 	}
 	node := l.FindNode("router:b")
 	createSpeaker := func(asn uint32) *standardSpeaker {
@@ -37,7 +41,7 @@ func startStandardPeerLab(t *testing.T, gracefulRestart []byte) *standardPeerLab
 	}
 	l.transit, l.observer = createSpeaker(l.FindNode("router:c").ASN), createSpeaker(l.FindNode("router:l").ASN)
 	editSettings(l.testLab, node, func(settings *router.Config) {
-		settings.Peers = nil
+		settings.Peers = slices.DeleteFunc(settings.Peers, func(peer router.PeerConfig) bool { return !slices.Contains(keptPeers, peer.Name) })
 		for name, speaker := range map[string]*standardSpeaker{"transit": l.transit, "observer": l.observer} {
 			settings.Peers = append(settings.Peers, router.PeerConfig{SessionConfig: router.SessionConfig{
 				Name: name, Address: "127.0.0.1:1", ASN: speaker.asn, Role: router.RoleCustomer, Passive: true,

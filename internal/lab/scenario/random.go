@@ -134,7 +134,7 @@ func (g *generator) drawFault(rollovers []Event) Event {
 	case TypePause:
 		event.Node = node.ID
 	case TypePartition:
-		event.Scope = drawElement(g, ScopeAll, ScopeRepository, ScopeView)
+		event.Scope = drawElement(g, ScopeAll, ScopeRepository, ScopeView, ScopeCacheRouter)
 		event.Isolated = []string{node.ID}
 		if event.Scope != ScopeAll || g.random.IntN(2) == 0 {
 			// Either addition has connections of every scope.
