@@ -1,0 +1,46 @@
+# Relay
+
+## Problem
+
+In v0.3.0 routes reached routers that keys could not. A router without caches went stale, took routes unsigned, held gates, kept newly
+authorized prefixes from its neighbours (`stale-roas-drop-authorized-route`), and after a restart gave them 20 of 20 revoked routes again
+(`restart-without-caches-restores-revoked-routes`). Its BGP sessions worked throughout.
+
+## Choice
+
+The router's ordinary mutual-TLS RTR session runs inside BGP extension messages. Nothing in the view, the reports or the caches changed, and a neighbour sees only
+TLS records. [The manual](../docs/relay.md) has the rules. The options below were weighed on paper, except where a number is given.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How a relayed session meets the selector | A second session of the same cache, feeding the same source. Each starts from the other's serial. | One client that switches transports must abort a direct session on a guess, and a starved router would never finish a transfer. A separate source would count as a removed cache when it closes. |
+| When to relay | Only while no direct session keeps the view current | Relaying every failed cache: when a federation cache restarts, the routers that reconnect first would relay it for all the others. |
+| How a silent loss is noticed | A peer's announcement triggers a Serial Query, and 250 ms without an answer mark the cache overdue. | A refresh is a repository read, limited to one per second, so it cannot tell a slow cache from a dead path. A query per second is 6,000 at each federation cache. |
+| The announced position | An unsigned hint | The design had it signed. That is over a kilobyte per peer and change, and a lie only causes queries and refreshes, as a route under an unknown key does. |
+| Which cache is "the configured one" | `identity`, or else the one that last answered at the address | A required setting would have left every upgraded router without a relay. |
+| A liar behind an honest relay | Each router takes the peer whose last stream ended longest ago, a rotor walk. | With shortest paths alone, the honest relay sends every retry to the liar. A failure flag in Close needs the relay to trust the client, and gains little. |
+| A flood of streams | Excess streams wait, and one peer gets half of the next link's. | Refusing by rate lets one client of a relay use up the relay's own budget. |
+| A start without caches | The relay peer holds its routes until a ROUTE-REFRESH, and other peers wait for the answer to their OPEN. | Taking routes before the view would select unsigned ones while signed ones are pending. A session with a standard peer that must restart before End-of-RIB loses the routes which that peer retains. |
+| A protocol violation | Ends the relay of that session | A Cease would cost routes. |
+
+In a seeded test of 200 fabrics with nine routers and two liars, every router reaches the cache within 30 attempts, and all paths to a dead cache
+are gone within nine rounds of announcements.
+
+## Measurements
+
+`go test ./scenarios -run XXX -bench RelayedRevocation -benchtime 4x`: a chain of three routers without caches, 950,000 prefixes, the default cycle,
+and a revocation while the whole table is being re-signed. The figure is each router's delay after its neighbour, 12 samples a cell, on eight cores of a machine with a load average above 200.
+
+| Median / maximum, ms | Packed | BGPsec |
+|---|---|---|
+| Already relayed, two runs | 1 / 17, 10 / 34 | 10 / 54, 8 / 22 |
+| The connections go silent just before, first version | 257 / 1,417 | 283 / 1,472 |
+| The same, final | 307 / 631 | 266 / 670 |
+
+The first version missed the target of a second. Neighbours that lose their caches together still announce direct paths, and a stream along one waited for the
+client's timeout. Now a relay closes the streams that a cache has not answered as soon as that cache is overdue.
+
+## Not measured
+
+The delay of ordinary updates during a relayed full transfer. It is bounded only by the 16 KiB writes and the socket's 64 KiB of unsent data.
+A full transfer moves at most 256 KiB per round trip, so a million ROA payloads need about 3 s at 40 ms.
