@@ -41,6 +41,10 @@ func (k *keyRollover) handleRequest(request *http.Request, input api.CARolloverR
 	k.writeMutex.Lock()
 	defer k.writeMutex.Unlock()
 	state := k.keys.getState()
+	if len(state.certified) == 0 { // As after a recovery. The state then hides any rollover, the requested one too.
+		return api.CARollover{}, httpapi.Errorf(http.StatusServiceUnavailable,
+			"nothing was changed: the trust anchor publishes no certificate for this CA")
+	}
 	record, err := k.applyRequest(state, input, httpapi.GetCaller(request))
 	if err != nil {
 		return api.CARollover{}, err
