@@ -107,7 +107,8 @@ func (g *generator) drawTopology() {
 	routersByNetwork := make([][]Router, networkCount)
 	for network := range networkCount {
 		for index := range choose(g, 1, 1, 1, 2) {
-			router := Router{fmt.Sprintf("%c%d", 'a'+network, index+1), uint32(firstASN + network), network < 2 && index == 0 || g.drawBool(signingShare)}
+			isSigning := network < 2 && index == 0 || g.drawBool(signingShare)
+			router := Router{fmt.Sprintf("%c%d", 'a'+network, index+1), uint32(firstASN + network), isSigning}
 			routersByNetwork[network], t.Routers = append(routersByNetwork[network], router), append(t.Routers, router)
 			if router.Signing {
 				g.signers = append(g.signers, router)
