@@ -3,7 +3,9 @@ package federation
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/netip"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/authority"
@@ -14,8 +16,8 @@ import (
 )
 
 // The kinds that only the federation's log has. Each comment names the event's Data. The fold also applies
-// ledger.KindMemberCertified with a certification, KindCAKeyReplaced, KindMemberRevoked and KindOriginsEnded.
-// An event's OccurredAt is the time of its decision, and its EnrolmentSKI limits it to that enrolment.
+// ledger.KindMemberCertified with a certification, KindCAKeyReplaced, KindMemberRevoked, KindOriginsEnded and
+// KindKeyRevokedByFederation. An event's OccurredAt is the time of its decision, and its EnrolmentSKI limits it to that enrolment.
 const (
 	kindPrefixesSet ledger.Kind = "member_prefixes_set" // []netip.Prefix
 	kindASNsSet     ledger.Kind = "member_asns_set"     // []uint32
@@ -128,6 +130,20 @@ func (s State) ListLedgerEvents(recorded *ledger.State) (events []authority.Even
 			if member.findEndedKey(ski) < 0 && !member.isOnlyKey(ski) {
 				addEvent(ledger.Entry{Kind: ledger.KindCAKeyReplaced, Member: known.ASN, SKI: ski})
 			}
+		}
+	}
+	return events
+}
+
+// ListKeyRevocations returns the events, without their Proof, for the router keys that the federation has revoked in recorded but not in s.
+func (s State) ListKeyRevocations(recorded *ledger.State) (events []authority.Event) {
+	entries, _ := recorded.ListEntries(ledger.Query{Kinds: []ledger.Kind{ledger.KindKeyRevokedByFederation}}, math.MaxInt)
+	for _, entry := range entries {
+		if entry.Member != 0 && !slices.Contains(s.Members[entry.Member].RevokedRouterKeys, entry.SKI) {
+			events = append(events, authority.Event{Entry: ledger.Entry{
+				Kind: entry.Kind, Member: entry.Member, Router: entry.Router, ASN: entry.ASN, SKI: entry.SKI, Imported: true,
+				Actor: entry.Actor, Reason: entry.Reason, OccurredAt: entry.GetEventTime(), SuspectedAt: entry.SuspectedAt,
+			}})
 		}
 	}
 	return events

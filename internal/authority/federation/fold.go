@@ -149,6 +149,10 @@ func (m *Member) applyEvent(event *authority.Event) {
 			m.revokeTLSKeys(m.TLSKeys, event.OccurredAt)
 		}
 		m.endEnrolment(event.EnrolmentSKI, event.OccurredAt)
+	case ledger.KindKeyRevokedByFederation:
+		if !slices.Contains(m.RevokedRouterKeys, event.SKI) {
+			m.RevokedRouterKeys = appendCopy(m.RevokedRouterKeys, event.SKI)
+		}
 	case kindEndedKeyDescribed:
 		if key, isValid := decodeData[EndedKey](event); isValid && !m.Enrolment.HasKey(key.SKI) {
 			m.endKey(key.SKI)

@@ -41,6 +41,8 @@ type Member struct {
 	// TLSKeys identifies the member's TLS authority. Only an earlier release can have left more than one.
 	TLSKeys        []TLSKey        `json:"tls_keys,omitempty"`
 	RevokedTLSKeys []RevokedTLSKey `json:"revoked_tls_keys,omitempty"`
+	// RevokedRouterKeys lists the member's router keys that the federation has revoked.
+	RevokedRouterKeys []model.SKI `json:"revoked_router_keys,omitempty"`
 	// Departed is the enrolment that ended last, until Origins has a copy of its ROAs.
 	Departed    Enrolment    `json:"departed,omitzero"`
 	Origins     Origins      `json:"origins,omitzero"`

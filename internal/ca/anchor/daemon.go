@@ -193,7 +193,7 @@ func (a *anchorDaemon) commitInputs(ctx context.Context, queued []queuedRequest)
 	successions, _ := a.directory.loadSuccessions() // synchronizeTrust reports an invalid file.
 	_, err := a.commitEvents(ctx, func(state federation.State) []authority.Event {
 		return slices.Concat(state.ListLedgerEvents(a.Ledger.GetView().State), state.ListNodeEvents(nodes),
-			state.ListSuccessionEvents(successions...))
+			state.ListSuccessionEvents(successions...), a.signKeyRevocations(state))
 	})
 	if err != nil {
 		return err

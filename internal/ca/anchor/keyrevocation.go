@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/authority/federation"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
@@ -65,4 +67,16 @@ func (a *anchorDaemon) findKey(ctx context.Context, ski model.SKI) (ledger.Key, 
 	}
 	index := slices.IndexFunc(keys, func(key ledger.Key) bool { return !key.PublishedAt.IsZero() })
 	return keys[max(index, 0)], nil
+}
+
+// signKeyRevocations returns the events for the revocations that the replicas have admitted from the federation's operators.
+// Only with the trust anchor's signature can any holder of the log restore them.
+func (a *anchorDaemon) signKeyRevocations(state federation.State) (signed []authority.Event) {
+	for _, event := range state.ListKeyRevocations(a.Ledger.GetView().State) {
+		var err error
+		if event.Proof, err = ledger.SignKeyRevocation(a.getLogSigner(), event.SKI); err == nil { // The next pass repeats a failure.
+			signed = append(signed, event)
+		}
+	}
+	return signed
 }
