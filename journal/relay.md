@@ -40,6 +40,19 @@ and a revocation while the whole table is being re-signed. The figure is each ro
 The first version missed the target of a second. Neighbours that lose their caches together still announce direct paths, and a stream along one waited for the
 client's timeout. Now a relay closes the streams that a cache has not answered as soon as that cache is overdue.
 
+## The first run of `bench failures`
+
+Seed 11, 240 routers, packed, default timers, on the same eight busy cores. One run.
+
+| Rollovers | Count | Median | p99 |
+|---|---|---|---|
+| Scheduled | 154 | 2.1 s | 87 s |
+| Emergency | 46 | 1.5 s | 53 s |
+
+The times meet the targets of 3 s and 210 s, but **the audit failed**, with 52 violations of P2. The 20 that it lists are at one router and one instant: its return from a pause of 127 s.
+The drains had gone on once its sessions had ended, and it relabelled the routes that it still held as `retired`. The audit (`getSkipAge`) allows that only after two cycles,
+as the gates of v0.3.0 did. The rule was left as it is. A two-router lab with a hold time of 3 s did not reproduce it in six runs.
+
 ## Not measured
 
 The delay of ordinary updates during a relayed full transfer. It is bounded only by the 16 KiB writes and the socket's 64 KiB of unsent data.
