@@ -67,6 +67,7 @@ and reads without confirmation. These mutants are bugs that the audit must see, 
 
 On the redesigned code, new seeds found that `key revoke` reached routers before the CA's event of its request, which failed the audit. Real labs had hidden that
 inside their allowance for clock skew. The audit now dates a revocation from the request. The scenarios of 11, 283, 355, 363 and 444 pass there, and are saved as tests.
+Another seed found that a new CA waits for its calls to an unreachable router before it runs an emergency; that is a known issue.
 
 ## What failed
 
