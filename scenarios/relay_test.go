@@ -1,17 +1,14 @@
 package scenarios
 
 import (
-	"context"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
@@ -33,24 +30,7 @@ func (s *starLab) blockCaches(names ...string) (heal func()) {
 
 // watchValidRoutes fails the test if one of the routers is seen without a valid route to each prefix before stop is called.
 func (s *starLab) watchValidRoutes(names ...string) (stop func()) {
-	ctx, cancel := context.WithCancel(s.t.Context())
-	var group sync.WaitGroup
-	for _, name := range names {
-		group.Go(func() {
-			for clock.Sleep(ctx, 50*time.Millisecond) {
-				if status, err := s.fetchStatus(name); err == nil && status.Routes.Best != starValid {
-					s.t.Errorf("%s has routes %+v and a %s view, expected only valid routes", name, status.Routes, status.View.State)
-					return
-				}
-			}
-		})
-	}
-	stop = func() {
-		cancel()
-		group.Wait()
-	}
-	s.t.Cleanup(stop)
-	return stop
+	return s.watchBest(names, func(best api.BestCounts) bool { return best == starValid })
 }
 
 // listRelayPeers returns the peer of each connected relayed session of a router.

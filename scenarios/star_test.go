@@ -144,13 +144,17 @@ func (s *starLab) rollKey(name string, flags ...string) (rollover api.Rollover) 
 
 // watchRoutes fails the test if one of the routers is seen without all prefixes before stop is called.
 func (s *starLab) watchRoutes(names ...string) (stop func()) {
+	return s.watchBest(names, func(best api.BestCounts) bool { return best.Sum() >= starPrefixCount })
+}
+
+func (s *starLab) watchBest(names []string, isExpected func(api.BestCounts) bool) (stop func()) {
 	ctx, cancel := context.WithCancel(s.t.Context())
 	var group sync.WaitGroup
 	for _, name := range names {
 		group.Go(func() {
 			for clock.Sleep(ctx, 50*time.Millisecond) {
-				if status, err := s.fetchStatus(name); err == nil && status.Routes.Best.Sum() < starPrefixCount {
-					s.t.Errorf("%s has lost routes: %+v", name, status.Routes)
+				if status, err := s.fetchStatus(name); err == nil && !isExpected(status.Routes.Best) {
+					s.t.Errorf("%s has lost or downgraded routes: %+v, under a %s view", name, status.Routes, status.View.State)
 					return
 				}
 			}
