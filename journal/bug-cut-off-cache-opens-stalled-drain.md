@@ -20,4 +20,4 @@ The drain was held under all three faults, but still opened if the leader change
 **Why it was undone.** A model tester found bug 424 in it. A v0.2.0 CA never pauses, so its complete drain stayed held, with a deadline of 144 cycles,
 once it had started a new wave. That needed no fault, only a slow re-sign and a standard cache during the upgrade.
 
-The fix left to try has the CA carry the timers, which changes the protocol. The expected-failure test is [its script](../knownissues/scripts/cut-off-cache-opens-stalled-drain).
+The fix left to try has the CA carry the timers, which changes the protocol. The expected-failure test was the script `cut-off-cache-opens-stalled-drain`, since deleted.

@@ -20,7 +20,7 @@ restored. A restored point and the revocation of such a key are one command, so 
 **Cost.** Standard validators need the SLURM file for these keys.
 
 **What remains.** Caches of v0.2.0 and 8d20c4c ignore that list, so the key is valid behind them until its CA publishes; see
-[the script](../knownissues/scripts/previous-release-cache-restores-revoked-key). A v0.2.0 cache follows only signed RPKI objects, which no replica can change.
+the script `previous-release-cache-restores-revoked-key`, since deleted. A v0.2.0 cache follows only signed RPKI objects, which no replica can change.
 
 **Proof that the repository cannot fix it.** Let an emergency replace key A by key B, and let B then be revoked. The running replicas hold two
 signed points of that member: the recovered one with A, and the restored one with B. A v0.2.0 cache accepts a point only whole (`selectSet` in its

@@ -8,7 +8,7 @@ Fix: status 409. A replica of v0.2.0 that is asked first still has no check.
 
 Test: `TestReplacementThatLeavesNoQuorumIsRefused`. Cost: the refusal of a replica that reaches too few others is final.
 
-Open: the check is the replica's, so v0.2.0 applies such a replacement; see [the script](../knownissues/scripts/previous-release-replica-removes-majority).
+Open: the check is the replica's, so v0.2.0 applies such a replacement; see the script `previous-release-replica-removes-majority`, since deleted.
 The command cannot make it instead, since `--server` may name one replica, whose status has no address of another.
 
 Attempt: the command asked the replicas in descending order of `max_format_version`. The script passed, but still failed with only the v0.2.0
