@@ -48,6 +48,7 @@ func TestAnonymousSnapshotDownloadsAreLimited(t *testing.T) {
 	m.addPrefix("11.0.0.0/8")
 	m.writeROAFile(400_000, func(index int) string { return formatHostPrefix(11, index) })
 	m.restartCA()
+	require.NoError(t, m.reloadConfig()) // Only a reload deletes the earlier payloads.
 	m.waitForROACount(initialCount + 400_000)
 	var status api.RepoStatus
 	replica := m.FindNode("replica:0")

@@ -52,6 +52,7 @@ func BenchmarkRevocationUnderPublicationLoad(b *testing.B) {
 	holder.writeROAFile(950_000, func(index int) string { return formatHostPrefix(11, index) })
 	for _, member := range []publishingMember{holder, flooder, revoker} {
 		member.restartCA()
+		require.NoError(b, member.reloadConfig()) // Only a reload deletes the earlier payloads.
 	}
 	holder.waitForROACount(initialCount + 950_000)
 

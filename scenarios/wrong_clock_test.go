@@ -42,6 +42,7 @@ func TestCAWithAClockAheadRefusesAndRecoversOnceItIsRight(t *testing.T) {
 	require.Contains(t, result.Stderr, "clock")
 	m.restartWithOffset(0)
 	testutil.WaitUntil(t, labTimeout, "both keys have left the view", func() bool { return m.getCacheStatus().KeyCount == keyCount-2 })
+	testutil.WaitUntil(t, labTimeout, "the repository has the quarantine", func() bool { return m.getRouterStatus("r4").Quarantined })
 	require.Empty(t, m.getCacheStatus().Problems)
 
 	// An emergency under the wrong clock activates a key, whose age must not be counted from the future.
