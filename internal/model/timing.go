@@ -20,7 +20,7 @@ func (c Cycle) InputBarrierTimeout() time.Duration { return time.Duration(c) / 1
 func (c Cycle) ExpiryMargin() time.Duration { return 3 * time.Duration(c) }
 
 // DrainStallTimeout is how long a peer may supply routes under a retiring key without progress
-// before the router asks for those routes unsigned.
+// before the router sends it a ROUTE-REFRESH.
 func (c Cycle) DrainStallTimeout() time.Duration { return time.Duration(c) }
 
 // SessionLinger is how long an ended BGPsec session still links its routers in one island: with the default

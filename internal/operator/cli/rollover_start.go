@@ -79,7 +79,7 @@ func newRolloverStartCommand() *cobra.Command {
 	flags.BoolVar(&request.AllKeys, "all-keys", false, "also discard the standby key")
 	flags.BoolVar(&request.Quarantine, "quarantine", false, "revoke the router's keys and deliver no new one")
 	flags.BoolVar(&request.AllowFallback, "allow-fallback", false,
-		"do not wait for cut-off routers or peers that do not re-sign, in earlier rollovers either; their routes become unsigned and can be lost")
+		"do not wait for cut-off routers or peers that do not re-sign, in earlier rollovers either; their routes can be lost")
 	addJustificationFlags(command, &request.Justification)
 	flags.BoolVar(&wait, "wait", false, "show the progress, and return when the rollover has finished")
 	flags.BoolVar(&isDryRun, "dry-run", false,
