@@ -78,7 +78,8 @@ func Run(ctx context.Context, configPath string) error {
 	}
 	recordTransport := httpapi.NewClient(node.Credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
 	defer recordTransport.Close()
-	recordReader := feed.NewReader(recordTransport, node.Credentials, records)
+	verifier := feed.Verifier{Credentials: node.Credentials, ReplicaCount: len(settings.Repository)}
+	recordReader := feed.NewReader(recordTransport, verifier, records)
 	mirror.ReadRevocations = recordReader.ReadUpTo
 	source, runArchive := addArchive(node, settings, mirror)
 	reader = newFetcher(source, output, cycle)

@@ -24,7 +24,7 @@ const (
 	minCompactedRecordCount = 1024
 )
 
-// revocationStore is the union of the records that any replica has served. It keeps their signed batches on disk,
+// revocationStore is the union of the records that the replicas have signed. It keeps their signed batches on disk,
 // so that it can return them to a repository that has lost them. It is safe for concurrent use.
 type revocationStore struct {
 	file *durable.AppendFile
@@ -78,6 +78,9 @@ func (s *revocationStore) GetLog() *revocation.Log {
 	defer s.mutex.Unlock()
 	return s.log
 }
+
+// AdmitRequests implements feed.Holder. It adds nothing, because a cache knows neither requests nor the owners of keys.
+func (s *revocationStore) AdmitRequests([]*revocation.Record) {}
 
 // AddBatch implements feed.Holder. The routers do not wait for the disk.
 func (s *revocationStore) AddBatch(batch revocation.Batch, records []*revocation.Record) {

@@ -34,6 +34,8 @@ func (h *memoryHolder) GetLog() *revocation.Log {
 	return h.log
 }
 
+func (h *memoryHolder) AdmitRequests([]*revocation.Record) {}
+
 func (h *memoryHolder) AddBatch(batch revocation.Batch, records []*revocation.Record) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -48,7 +50,8 @@ func (h *memoryHolder) ListBatches(revocation.Set) ([]revocation.Batch, error) {
 func (c *cluster) newRecordReader() (*feed.Reader, *memoryHolder) {
 	holder := &memoryHolder{log: &revocation.Log{}}
 	credentials := c.federation.IssueCredentials(secondASN, identity.RoleCache, "cache")
-	return feed.NewReader(c.newHTTPClient(secondASN, identity.RoleCache), credentials, holder), holder
+	verifier := feed.Verifier{Credentials: credentials, ReplicaCount: len(c.replicas)}
+	return feed.NewReader(c.newHTTPClient(secondASN, identity.RoleCache), verifier, holder), holder
 }
 
 func (c *cluster) readRecords(reader *feed.Reader, index int) {
@@ -91,6 +94,14 @@ func requireRevoked(t *testing.T, client *publication.Client, request revocation
 	return receipt
 }
 
+func (c *cluster) signBatch(records []byte, asn uint32, role identity.Role, names ...string) revocation.Batch {
+	batch := revocation.Batch{Records: records}
+	for _, name := range names {
+		batch = testutil.Must(feed.SignBatch(c.federation.IssueCredentials(asn, role, name), batch))
+	}
+	return batch
+}
+
 func TestRevocationNeedsOnlyAMajorityOfDisks(t *testing.T) {
 	c, members := startCluster(t, firstASN)
 	member := members[0]
@@ -116,10 +127,18 @@ func TestRevocationNeedsOnlyAMajorityOfDisks(t *testing.T) {
 	c.wipeDisks(0, 1)
 	c.killReplicas(2)
 	c.startReplicas(2)
+	reader, holder := c.newRecordReader()
+	c.readRecords(reader, 2)
+	require.Empty(t, holder.GetLog().Set, "one replica's signature")
+	c.startReplicas(3) // It lacks the record, and verifies the operator's signature in it.
+	testutil.WaitUntil(t, testTimeout, "the cache has the record that it has skipped", func() bool {
+		c.readRecords(reader, 2)
+		return holder.GetLog().FindRecord(model.KeyID{ASN: firstASN, SKI: stolen.SKI}) != nil
+	})
 	require.Nil(t, c.waitForRecord(2, stolen, revocation.CauseEmergency).Justification, "a cache learns neither actor nor reason")
 	c.waitForRecord(2, retired, revocation.CauseEmergency)
 
-	c.startReplicas(listOtherReplicas(2)...)
+	c.startReplicas(0, 1, 4)
 	decision := c.waitForLedgerCause(stolen, ledger.CauseEmergency).Revocation
 	require.Equal(t, ledger.Decision{Position: decision.Position, At: decision.At, Actor: "pathseal://as64500/operator/ann",
 		Reason: request.Reason, SuspectedAt: request.SuspectedAt}, decision)
@@ -184,6 +203,9 @@ func TestOnlyTheOwnerAndTheFederationRevokeAKey(t *testing.T) {
 	c.readSummary(0)
 	request := revocation.Request{SKI: key.SKI}
 	post := func(asn uint32, role identity.Role, path string, input any) int {
+		if unsigned, isRequest := input.(revocation.Request); isRequest {
+			input = testutil.Must(publication.SignRevocation(c.federation.IssueCredentials(asn, role, "requester"), unsigned))
+		}
 		return httpapi.GetStatus(c.newHTTPClient(asn, role).Post(t.Context(), c.getAddress(0)+path, input, nil))
 	}
 	require.Equal(t, http.StatusNotFound, post(secondASN, identity.RoleCA, revocation.PathRequest, request))
@@ -191,10 +213,10 @@ func TestOnlyTheOwnerAndTheFederationRevokeAKey(t *testing.T) {
 		records := revocation.AppendRecords(nil, []*revocation.Record{{KeyID: model.KeyID{ASN: firstASN, SKI: key.SKI}, ExpiresAt: key.NotAfter}})
 		require.Equal(t, http.StatusForbidden, post(asn, identity.RoleCache, revocation.PathRequest, request))
 		for _, role := range []identity.Role{identity.RoleCache, identity.RoleCA, identity.RoleOperator} {
-			forged := testutil.Must(feed.SignBatch(c.federation.IssueCredentials(asn, role, "forger"), records))
+			forged := c.signBatch(records, asn, role, "forger", "accomplice")
 			require.Equal(t, http.StatusBadRequest, post(asn, identity.RoleCache, revocation.PathRecords, forged))
 		}
-		altered := testutil.Must(feed.SignBatch(c.federation.IssueCredentials(0, identity.RoleRepo, "replica0"), records[1:]))
+		altered := c.signBatch(records[1:], 0, identity.RoleRepo, "replica0", "replica1")
 		altered.Records = records
 		require.Equal(t, http.StatusBadRequest, post(asn, identity.RoleCache, revocation.PathRecords, altered))
 	}

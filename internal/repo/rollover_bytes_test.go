@@ -2,6 +2,7 @@ package repo
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httputil"
@@ -60,7 +61,10 @@ func (c *cluster) measureRollover(member *testPublisher) (byteCount, previousByt
 	require.NoError(c.t, member.publishKeys(c.t, []routerKey{next}, old))
 	byteCount = c.countResponseBytes(update + "&" + rrdp.ParameterEndedOrigins + "=0")
 	byteCount += c.countResponseBytes(revocation.PathRecords + "?cursor=" + response.Header.Get(rrdp.HeaderRevocationCursor))
-	return byteCount, c.countResponseBytes(update + "&" + rrdp.ParameterNotices + "=0")
+	var batch json.RawMessage
+	keys := revocation.BatchRequest{Keys: []model.KeyID{{ASN: firstASN, SKI: old.SKI}}}
+	require.NoError(c.t, c.newHTTPClient(0, identity.RoleCache).Post(c.t.Context(), c.getAddress(0)+revocation.PathBatch, keys, &batch))
+	return byteCount + len(batch), c.countResponseBytes(update + "&" + rrdp.ParameterNotices + "=0")
 }
 
 func TestBytesThatACacheReadsPerRolloverDoNotGrowWithTheHistory(t *testing.T) {

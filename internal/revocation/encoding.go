@@ -68,7 +68,7 @@ func appendRecord(output []byte, record *Record, justification *Justification) [
 	}
 	output = binary.BigEndian.AppendUint64(output, encodeTime(justification.RequestedAt))
 	output = binary.BigEndian.AppendUint64(output, encodeTime(justification.SuspectedAt))
-	for _, text := range []string{justification.Actor, justification.Reason} {
+	for _, text := range []string{justification.Actor, justification.Reason, justification.Proof} {
 		output = append(binary.BigEndian.AppendUint16(output, uint16(len(text))), text...)
 	}
 	return output
@@ -103,10 +103,10 @@ func readRecord(input *cryptobyte.String) (*Record, bool) {
 		return record, isValid
 	}
 	justification := &Justification{IsByFederation: requester == byFederation}
-	var actor, reason cryptobyte.String
+	var actor, reason, proof cryptobyte.String
 	isValid = readTime(&justification.RequestedAt) && readTime(&justification.SuspectedAt) &&
-		input.ReadUint16LengthPrefixed(&actor) && input.ReadUint16LengthPrefixed(&reason)
-	justification.Actor, justification.Reason = string(actor), string(reason)
+		input.ReadUint16LengthPrefixed(&actor) && input.ReadUint16LengthPrefixed(&reason) && input.ReadUint16LengthPrefixed(&proof)
+	justification.Actor, justification.Reason, justification.Proof = string(actor), string(reason), string(proof)
 	record.Justification = justification
 	return record, isValid
 }

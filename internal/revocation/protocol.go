@@ -8,10 +8,12 @@ import (
 
 // A replica's endpoints. None needs a leader.
 const (
-	// PathRequest takes a Request by POST, and returns a Receipt.
+	// PathRequest takes a SignedRequest by POST, and returns a Receipt.
 	PathRequest = "/v1/revocations/request"
 	// PathRecords returns a Page by GET, and takes a Batch by POST.
 	PathRecords = "/v1/revocations"
+	// PathBatch takes a BatchRequest by POST, and returns a Batch.
+	PathBatch = "/v1/revocations/batch"
 )
 
 // Parameters of a GET of PathRecords.
@@ -32,6 +34,24 @@ type Request struct {
 	SuspectedAt time.Time `json:"suspected_at,omitzero"`
 }
 
+// Signature holds the results of identity.Credentials.Sign.
+type Signature struct {
+	Value []byte   `json:"value"`
+	Chain [][]byte `json:"chain"`
+}
+
+// SignedRequest lets every replica check for itself who has made a Request.
+type SignedRequest struct {
+	// Content is the Request in JSON.
+	Content   []byte    `json:"content"`
+	Signature Signature `json:"signature"`
+}
+
+// GetSignedBytes returns the message that Signature covers.
+func (r *SignedRequest) GetSignedBytes() []byte {
+	return append([]byte("pathseal revocation request v1"), r.Content...)
+}
+
 // Receipt says that a majority of the replicas has fsynced the record of a Request.
 type Receipt struct {
 	model.KeyID
@@ -43,22 +63,33 @@ type Receipt struct {
 	IsInLedger bool `json:"in_ledger"`
 }
 
-// Batch is records with a replica's signature, which lets any holder return them to a repository that has lost them.
-type Batch struct {
-	// Records is the input of ParseRecords.
-	Records   []byte   `json:"records,omitempty"`
-	Signature []byte   `json:"signature,omitempty"`
-	Chain     [][]byte `json:"chain,omitempty"`
+// MaxBatchRecordCount limits the keys of a BatchRequest.
+const MaxBatchRecordCount = 1024
+
+// BatchRequest asks a replica for the records of Keys in a Batch, which omits those that no other replica has.
+type BatchRequest struct {
+	Keys []model.KeyID `json:"keys"`
+	// IsRetry means that the other replicas need not wait for the records to reach them.
+	IsRetry bool `json:"retry,omitempty"`
 }
 
-// AppendSignedBytes appends the message that Signature covers.
-func (b *Batch) AppendSignedBytes(output []byte) []byte {
-	return append(append(output, "pathseal revocations v1"...), b.Records...)
+// Batch is records with the signatures of replicas that have them. It is the only form in which a node takes records from
+// a replica, and it lets any holder return them to a repository that has lost them.
+type Batch struct {
+	// Records is the input of ParseRecords.
+	Records    []byte      `json:"records,omitempty"`
+	Signatures []Signature `json:"signatures,omitempty"`
+}
+
+// GetSignedBytes returns the message that each of Signatures covers.
+func (b *Batch) GetSignedBytes() []byte {
+	return append([]byte("pathseal revocations v1"), b.Records...)
 }
 
 // Page is a part of one replica's log.
 type Page struct {
-	Batch
+	// Records is the input of ParseRecords. It is one replica's claim, so it only tells the reader which Batch to request.
+	Records []byte `json:"records,omitempty"`
 	// Replica names the log, and Start and Next delimit the part.
 	Replica string `json:"replica"`
 	Start   Cursor `json:"start"`

@@ -1,11 +1,12 @@
 // Package revocation owns the records that make a router key's revocation explicit and final: their merge order, their
-// encoding, the log through which a node passes on changes only, and the signed batch in which a replica serves them.
+// encoding, the log through which a node passes on changes only, and the signed batch in which replicas serve them.
 // It contains no I/O and reads no clock.
 package revocation
 
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha1" //nolint:gosec // RFC 8209 defines the SKI with it.
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
@@ -48,6 +49,8 @@ type Justification struct {
 	RequestedAt    time.Time
 	// SuspectedAt is the earliest of any request for the key, or zero.
 	SuspectedAt time.Time
+	// Proof holds the SignedRequest, or is empty. It has no part in the merge order.
+	Proof string
 }
 
 // IsRetired reports whether the revocation was scheduled, and no emergency on the key's router has followed it.
@@ -74,6 +77,26 @@ func (r *Record) Merge(other *Record) *Record {
 		return r
 	}
 	return &merged
+}
+
+// Intersect returns what a replica that has r can sign of another replica's version of the same key: the greatest version that
+// both include, with the public key of claimed if that has the SKI.
+func (r *Record) Intersect(claimed *Record) *Record {
+	common := *claimed
+	if sha1.Sum(claimed.PublicKey[:]) != claimed.SKI && claimed.PublicKey != r.PublicKey { //nolint:gosec // See the import.
+		common.PublicKey = [65]byte{}
+	}
+	common.Cause = min(r.Cause, claimed.Cause)
+	common.RevokedAt = clock.SelectLater(r.RevokedAt, claimed.RevokedAt)
+	common.ExpiresAt = clock.SelectEarlier(r.ExpiresAt, claimed.ExpiresAt)
+	if !r.includesJustification(claimed) {
+		common.Justification = nil
+	}
+	return &common
+}
+
+func (r *Record) includesJustification(other *Record) bool {
+	return mergeJustifications(r.Justification, other.Justification) == r.Justification
 }
 
 // mergeJustifications selects the federation's request, or else the earlier one. It returns current if other adds nothing.

@@ -20,7 +20,8 @@ func generateRecords(random *rand.Rand, count, keyCount int) (records []*Record)
 			Cause: Cause(random.IntN(5)), RevokedAt: generateTime(), ExpiresAt: generateTime()}
 		if random.IntN(2) == 0 {
 			record.Justification = &Justification{IsByFederation: random.IntN(2) == 0, Actor: "ab"[random.IntN(2):],
-				Reason: "cd"[random.IntN(3):], RequestedAt: generateTime(), SuspectedAt: []time.Time{{}, generateTime()}[random.IntN(2)]}
+				Reason: "cd"[random.IntN(3):], Proof: "p",
+				RequestedAt: generateTime(), SuspectedAt: []time.Time{{}, generateTime()}[random.IntN(2)]}
 		}
 		records = append(records, record)
 	}
@@ -43,6 +44,18 @@ func TestUnionIsIndependentOfOrderAndRepetition(t *testing.T) {
 			require.True(t, actual.IncludesRecord(record), "seed %d", seed)
 			require.GreaterOrEqual(t, actual.FindRecord(record.KeyID).Cause, record.Cause)
 		}
+	}
+}
+
+func TestIntersectionAddsNothingToEitherVersion(t *testing.T) {
+	for seed := range uint64(500) {
+		records := generateRecords(rand.New(rand.NewPCG(seed, 0)), 2, 1)
+		own, claimed := records[0], records[1]
+		common := own.Intersect(claimed)
+		require.Same(t, own, own.Merge(common), "seed %d", seed)
+		require.Same(t, claimed, claimed.Merge(common), "seed %d", seed)
+		require.Equal(t, claimed, own.Merge(claimed).Intersect(claimed).Merge(&Record{PublicKey: claimed.PublicKey, RevokedAt: claimed.RevokedAt}))
+		require.Equal(t, Set{own}.CoversRecord(claimed), Set{common}.CoversRecord(claimed), "seed %d", seed)
 	}
 }
 

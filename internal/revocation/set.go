@@ -33,6 +33,18 @@ func (s Set) IncludesRecord(record *Record) bool {
 	return current != nil && current.Merge(record) == current
 }
 
+// CoversRecord reports whether s has the key of record with its cause and justification, or higher ones. Unlike IncludesRecord
+// it ignores the public key and the times, in which correct replicas can differ.
+func (s Set) CoversRecord(record *Record) bool {
+	current := s.FindRecord(record.KeyID)
+	return current != nil && current.Cause >= record.Cause && current.includesJustification(record)
+}
+
+// ListUncovered returns those of records that s does not cover.
+func (s Set) ListUncovered(records []*Record) []*Record {
+	return slices.DeleteFunc(slices.Clone(records), s.CoversRecord)
+}
+
 // listChanges returns, sorted, the versions that records add to what findRecord returns.
 func listChanges(records []*Record, findRecord func(model.KeyID) *Record) (changed []*Record) {
 	for _, record := range slices.SortedFunc(slices.Values(records), compareRecords) {

@@ -15,8 +15,12 @@ import (
 	"pathseal.example/pathseal/internal/revocation/feed"
 )
 
-// retriesPerTimeout gives the longest delay before a failed request to a peer is repeated.
-const retriesPerTimeout = 10
+const (
+	// retriesPerTimeout gives the longest delay before a failed request to a peer is repeated.
+	retriesPerTimeout = 10
+	// pathReplicate takes a claim of one requested record by POST, and returns the replica's name once that is on its disk.
+	pathReplicate = "/v1/revocations/replicate"
+)
 
 // Run saves the records and reads those of every peer, until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
@@ -29,9 +33,9 @@ func (s *Server) Run(ctx context.Context) error {
 	return nil
 }
 
-// followPeer completes what replicateRecords leaves: a peer that was down, a request that failed, and a lost disk.
+// followPeer completes what replicateRecord leaves: a peer that was down, a request that failed, and a lost disk.
 func (s *Server) followPeer(ctx context.Context, index int) {
-	reader := feed.NewReader(s.options.Client, s.options.Credentials, s.Store)
+	reader := feed.NewReader(s.options.Client, s.verifier, s)
 	wait := min(s.options.Timeout, maxWait)
 	for ctx.Err() == nil {
 		_ = s.retryUntilSuccess(ctx, func() error { // It fails only at shutdown.
@@ -55,45 +59,68 @@ func (s *Server) retryUntilSuccess(ctx context.Context, attempt func() error) (e
 	return err
 }
 
-// replicateRecords returns nil once a majority of the replicas has fsynced records. They all write in parallel.
-func (s *Server) replicateRecords(ctx context.Context, records []*revocation.Record) error {
-	// The first record is the key's own. The peers read any beyond one page by themselves.
-	records = records[:min(len(records), revocation.MaxPageRecordCount)]
-	batch, err := feed.SignBatch(s.options.Credentials, revocation.AppendReplicaRecords(nil, records))
+// replicateRecord returns nil once a majority of the replicas has fsynced a requested record. They all write in parallel.
+func (s *Server) replicateRecord(ctx context.Context, record *revocation.Record) error {
+	writes := append(s.listPeerWrites(pathReplicate, claim{Records: revocation.AppendReplicaRecords(nil, []*revocation.Record{record})}),
+		s.file.WaitUntilSaved)
+	return s.runWrites(ctx, writes, len(writes)/2+1)
+}
+
+// storeClaim admits the request in a peer's record. A replica that cannot, because its ledger is behind, gets it from followPeer.
+func (s *Server) storeClaim(request *http.Request, input claim) (string, error) {
+	claimed, err := revocation.ParseRecords(input.Records)
 	if err != nil {
-		return err
+		return "", httpapi.Errorf(http.StatusBadRequest, "%w", err)
 	}
+	if s.AdmitRequests(s.GetLog().ListUncovered(claimed)); !s.waitUntilCovered(request.Context(), claimed) {
+		return "", httpapi.Errorf(http.StatusServiceUnavailable, "replica %s cannot verify the request for the revocation",
+			s.options.Credentials.Identity().Name)
+	}
+	return s.acknowledgeRecords(request.Context())
+}
+
+// forwardBatch returns nil once enough peers have stored batch to sign its records together with this replica.
+func (s *Server) forwardBatch(ctx context.Context, batch revocation.Batch) error {
+	return s.runWrites(ctx, s.listPeerWrites(revocation.PathRecords, batch), s.verifier.CountRequiredSignatures()-1)
+}
+
+func (s *Server) listPeerWrites(path string, input any) (writes []func(context.Context) error) {
+	for _, peer := range s.options.ListPeers() {
+		writes = append(writes, func(ctx context.Context) error {
+			var name string
+			err := s.options.Client.Post(ctx, peer.Address+path, input, &name)
+			if err == nil && name != peer.Name {
+				err = fmt.Errorf("the replica at %s is %q, expected %q", peer.Address, name, peer.Name)
+			}
+			return err
+		})
+	}
+	return writes
+}
+
+// runWrites runs and retries writes in parallel until requiredCount of them have succeeded.
+func (s *Server) runWrites(ctx context.Context, writes []func(context.Context) error, requiredCount int) (err error) {
 	// A cancelled request would close its connection, so the slower peers finish after the answer.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.options.Timeout)
 	time.AfterFunc(s.options.Timeout, cancel)
 	retryContext, stopRetries := context.WithCancel(ctx)
 	defer stopRetries()
-	peers := s.options.ListPeers()
-	results := make(chan error, len(peers)+1)
-	go func() { results <- s.file.WaitUntilSaved(retryContext) }()
-	for _, peer := range peers {
-		go func() {
-			results <- s.retryUntilSuccess(retryContext, func() error { return s.sendBatch(ctx, peer, batch) })
-		}()
+	results := make(chan error, len(writes))
+	for _, write := range writes {
+		go func() { results <- s.retryUntilSuccess(retryContext, func() error { return write(ctx) }) }()
 	}
-	savedCount, majority := 0, cap(results)/2+1
-	for range cap(results) {
+	savedCount := 0
+	for index := 0; index < len(writes) && savedCount < requiredCount; index++ {
 		if result := <-results; result != nil {
 			err = result
-		} else if savedCount++; savedCount == majority {
-			return nil
+		} else {
+			savedCount++
 		}
+	}
+	if savedCount == requiredCount {
+		return nil
 	}
 	return httpapi.Errorf(http.StatusServiceUnavailable,
 		"the revocation is not durable yet: %d of %d replicas have stored it, and %d must; one has failed with: %v",
-		savedCount, cap(results), majority, err)
-}
-
-func (s *Server) sendBatch(ctx context.Context, peer Peer, batch revocation.Batch) error {
-	var name string
-	err := s.options.Client.Post(ctx, peer.Address+revocation.PathRecords, batch, &name)
-	if err == nil && name != peer.Name {
-		err = fmt.Errorf("the replica at %s is %q, expected %q", peer.Address, name, peer.Name)
-	}
-	return err
+		savedCount, len(writes), requiredCount, err)
 }

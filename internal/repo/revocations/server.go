@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -16,12 +14,8 @@ import (
 	"pathseal.example/pathseal/internal/revocation/feed"
 )
 
-const (
-	// maxWait is the longest duration of a long-poll.
-	maxWait = 20 * time.Second
-	// anonymousRecordsPerSecond is shared by all clients without a certificate.
-	anonymousRecordsPerSecond = 1 << 16
-)
+// maxWait is the longest duration of a long-poll.
+const maxWait = 20 * time.Second
 
 // Peer is another replica.
 type Peer struct{ Name, Address string }
@@ -50,8 +44,11 @@ type Options struct {
 // Server serves a Store.
 type Server struct {
 	*Store
-	options        Options
-	anonymousLimit *rate.Limiter
+	options  Options
+	verifier feed.Verifier
+	limits   rateLimits
+	// batches maps the digest of a recent claim to a function that returns its revocation.Batch.
+	batches sync.Map
 
 	derivationMutex sync.Mutex
 	derived         *State
@@ -59,18 +56,25 @@ type Server struct {
 
 // NewServer returns the server of store.
 func NewServer(store *Store, options Options) *Server {
-	return &Server{Store: store, options: options, anonymousLimit: rate.NewLimiter(anonymousRecordsPerSecond, anonymousRecordsPerSecond)}
+	verifier := feed.Verifier{
+		Credentials: options.Credentials, ReplicaCount: len(options.ListPeers()) + 1, GetRetiredNames: options.GetRetiredNames,
+	}
+	return &Server{Store: store, options: options, verifier: verifier}
 }
 
 // RegisterRoutes adds the endpoints of package revocation to mux.
 func (s *Server) RegisterRoutes(mux *httpapi.Mux) {
+	replicas := func(_, caller identity.Identity) bool { return isReplica(caller) }
 	holders := func(server, caller identity.Identity) bool {
 		return httpapi.AllowAnyNetwork(identity.RoleCache)(server, caller) || isReplica(caller)
 	}
-	httpapi.HandleJSON(mux, "POST "+revocation.PathRequest, httpapi.AllowAnyNetwork(identity.RoleCA, identity.RoleOperator), s.revokeKey)
+	httpapi.HandleJSON(mux, "POST "+revocation.PathRequest, allowRequester, s.revokeKey)
+	httpapi.HandleJSON(mux, "POST "+pathReplicate, replicas, s.storeClaim)
+	httpapi.HandleJSON(mux, "POST "+pathEndorse, replicas, s.endorseClaim)
 	httpapi.HandleJSON(mux, "POST "+revocation.PathRecords, holders, s.storeBatch)
 	// A revoked member's cache is anonymous, and its routers must learn of the revocation.
 	httpapi.HandleQuery(mux, "GET "+revocation.PathRecords, httpapi.AllowPublic, s.readPage)
+	httpapi.HandleQuery(mux, "POST "+revocation.PathBatch, httpapi.AllowPublic, s.serveBatch)
 }
 
 func isReplica(caller identity.Identity) bool {
@@ -89,21 +93,22 @@ func (s *Server) DeriveRecords(current *State) *revocation.Log {
 	return s.GetLog()
 }
 
-func (s *Server) revokeKey(request *http.Request, input revocation.Request) (revocation.Receipt, error) {
-	caller := httpapi.GetCaller(request)
-	key, records, err := admitRequest(s.options.GetState(), s.GetLog(), caller, input, s.options.GetTime())
+func (s *Server) revokeKey(request *http.Request, input revocation.SignedRequest) (revocation.Receipt, error) {
+	if err := s.limits.waitForQuota(request, 1); err != nil {
+		return revocation.Receipt{}, err
+	}
+	key, records, err := s.admitProof(proof{input, s.options.GetTime()})
 	if err != nil {
 		return revocation.Receipt{}, err
 	}
-	s.addRecords(records)
-	if err := s.replicateRecords(request.Context(), records); err != nil {
+	if err := s.replicateRecord(request.Context(), records[0]); err != nil {
 		return revocation.Receipt{}, err
 	}
 	record := s.GetLog().FindRecord(key.KeyID)
 	receipt := revocation.Receipt{KeyID: key.KeyID, Member: key.Member, Router: key.Router, RevokedAt: record.RevokedAt,
 		ExpiresAt: record.ExpiresAt}
 	// A CA commits its own entry, so an import would only add a second one to the log.
-	if caller.Role == identity.RoleOperator && s.options.GetPosition() != (model.Position{}) {
+	if httpapi.GetCaller(request).Role == identity.RoleOperator && s.options.GetPosition() != (model.Position{}) {
 		receipt.IsInLedger = s.options.ImportRecords(request.Context(), []*revocation.Record{record}) == nil
 	}
 	return receipt, nil
@@ -111,15 +116,26 @@ func (s *Server) revokeKey(request *http.Request, input revocation.Request) (rev
 
 // storeBatch answers with the replica's name once the records are on its disk.
 func (s *Server) storeBatch(request *http.Request, batch revocation.Batch) (string, error) {
-	records, signerName, err := feed.VerifyBatch(s.options.Credentials, batch)
+	if err := s.limits.waitForQuota(request, len(batch.Records)/revocation.RecordBytes); err != nil {
+		return "", err
+	}
+	records, err := s.verifier.VerifyBatch(batch)
 	if err != nil {
 		return "", httpapi.Errorf(http.StatusBadRequest, "%w", err)
 	}
-	if slices.Contains(s.options.GetRetiredNames(), signerName) {
-		return "", httpapi.Errorf(http.StatusBadRequest, "replica %s, which has signed the records, has been replaced", signerName)
+	// A peer must have the records first: this replica cannot pass them on alone, and the cache stops once it serves them.
+	if !isReplica(httpapi.GetCaller(request)) && len(s.GetLog().ListUncovered(records)) > 0 {
+		if err := s.forwardBatch(request.Context(), batch); err != nil {
+			return "", err
+		}
 	}
 	s.addRecords(records)
-	ctx, cancel := context.WithTimeout(request.Context(), s.options.Timeout)
+	return s.acknowledgeRecords(request.Context())
+}
+
+// acknowledgeRecords returns the replica's name once its records are on its disk.
+func (s *Server) acknowledgeRecords(ctx context.Context) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.options.Timeout)
 	defer cancel()
 	return s.options.Credentials.Identity().Name, s.file.WaitUntilSaved(ctx)
 }
@@ -141,14 +157,11 @@ func (s *Server) readPage(request *http.Request) (page revocation.Page, err erro
 	}
 	var records []*revocation.Record
 	records, page.Next = log.ListChanges(page.Start, now)
-	if httpapi.GetCaller(request).Role == "" {
-		if err := s.anonymousLimit.WaitN(request.Context(), len(records)); err != nil {
-			return page, httpapi.Errorf(http.StatusTooManyRequests, "%w", err)
-		}
+	if err := s.limits.waitForQuota(request, len(records)); err != nil {
+		return page, err
 	}
-	page.HasMore = page.Next != log.GetEnd()
-	page.Batch, err = feed.SignBatch(s.options.Credentials, encodeRecords(nil, records))
-	return page, err
+	page.HasMore, page.Records = page.Next != log.GetEnd(), encodeRecords(nil, records)
+	return page, nil
 }
 
 // waitForUrgentRecord returns the log once it has a record after cursors that is not scheduled, or after wait. Scheduled ones

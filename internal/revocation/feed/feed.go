@@ -3,49 +3,32 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/httpapi"
-	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/revocation"
 )
 
-// maxReplicaCount bounds the names that a Reader remembers.
-const maxReplicaCount = 16
-
-// SignBatch returns the batch of records, which AppendRecords or AppendReplicaRecords has encoded.
-func SignBatch(replica *identity.Credentials, records []byte) (batch revocation.Batch, err error) {
-	if batch.Records = records; len(records) > 0 {
-		batch.Signature, batch.Chain, err = replica.Sign(batch.AppendSignedBytes(nil))
-	}
-	return batch, err
-}
-
-// VerifyBatch returns the records of batch and the name of the replica that has signed them.
-func VerifyBatch(credentials *identity.Credentials, batch revocation.Batch) (records []*revocation.Record, signerName string, err error) {
-	if len(batch.Records) == 0 {
-		return nil, "", nil
-	}
-	signer, err := credentials.Verify(batch.AppendSignedBytes(nil), batch.Signature, batch.Chain)
-	if err != nil {
-		return nil, "", fmt.Errorf("signature of the revocation records: %w", err)
-	}
-	if !signer.IsFederation() || signer.Role != identity.RoleRepo {
-		return nil, "", fmt.Errorf("the revocation records are signed by %s, expected a replica", signer)
-	}
-	records, err = revocation.ParseRecords(batch.Records)
-	return records, signer.Name, err
-}
+const (
+	// maxReplicaCount bounds the names that a Reader remembers.
+	maxReplicaCount = 16
+	// maxRetryDelay shortens a long-poll while records lack their signatures.
+	maxRetryDelay = time.Second
+)
 
 // Holder keeps what a Reader reads.
 type Holder interface {
 	GetLog() *revocation.Log
+	// AdmitRequests receives records that only one replica has claimed, and may add those that it can verify by itself.
+	AdmitRequests(claimed []*revocation.Record)
 	// AddBatch receives each verified batch, with its records.
 	AddBatch(revocation.Batch, []*revocation.Record)
 	// ListBatches returns signed batches that include the records of the same keys as missing, if the holder keeps any.
@@ -53,13 +36,17 @@ type Holder interface {
 }
 
 // progress says that the holder has a replica's log up to remote, and that this prefix includes the holder's log up to local.
-type progress struct{ remote, local revocation.Cursor }
+type progress struct {
+	remote, local revocation.Cursor
+	// unsigned is the exception: the records of that prefix for which the replica has had no second signature.
+	unsigned revocation.Set
+}
 
 // Reader reads the changes of any replica's log, and returns the records that the replica lacks. It is safe for concurrent use.
 type Reader struct {
-	client      *httpapi.Client
-	credentials *identity.Credentials
-	holder      Holder
+	client   *httpapi.Client
+	verifier Verifier
+	holder   Holder
 
 	mutex sync.Mutex
 	// progresses is keyed by replica name. It is replaced, never modified.
@@ -69,8 +56,8 @@ type Reader struct {
 }
 
 // NewReader returns a reader whose first read starts at the beginning of a log.
-func NewReader(client *httpapi.Client, credentials *identity.Credentials, holder Holder) *Reader {
-	return &Reader{client: client, credentials: credentials, holder: holder}
+func NewReader(client *httpapi.Client, verifier Verifier, holder Holder) *Reader {
+	return &Reader{client: client, verifier: verifier, holder: holder}
 }
 
 func (r *Reader) getProgresses() map[string]progress {
@@ -102,7 +89,8 @@ func findProgress(progresses map[string]progress, remote revocation.Cursor) (fou
 
 // ReadUpTo is ReadChanges without a wait, unless the holder and the replica's log up to end have each other's records.
 func (r *Reader) ReadUpTo(ctx context.Context, baseURL string, end revocation.Cursor) error {
-	if findProgress(r.getProgresses(), end) == (progress{end, r.holder.GetLog().GetEnd()}) {
+	known := findProgress(r.getProgresses(), end)
+	if known.remote == end && known.local == r.holder.GetLog().GetEnd() && len(known.unsigned) == 0 {
 		return nil
 	}
 	_, err := r.readPages(ctx, baseURL, 0)
@@ -131,35 +119,83 @@ func (r *Reader) ReadChanges(ctx context.Context, baseURL string, wait time.Dura
 
 func (r *Reader) readPages(ctx context.Context, baseURL string, wait time.Duration) (position model.Position, err error) {
 	progresses := r.getProgresses()
-	query := url.Values{revocation.ParameterWait: {wait.String()}}
+	query := url.Values{}
 	for _, known := range progresses {
 		query.Add(revocation.ParameterCursor, known.remote.String())
+		if len(r.holder.GetLog().ListUncovered(known.unsigned)) > 0 {
+			wait = min(wait, maxRetryDelay)
+		}
 	}
+	query.Set(revocation.ParameterWait, wait.String())
 	var received revocation.Set
 	var page revocation.Page
-	var local revocation.Cursor
+	var current progress
 	for isFirst := true; isFirst || page.HasMore; isFirst = false {
 		page = revocation.Page{}
 		if err := r.client.Get(ctx, baseURL+revocation.PathRecords+"?"+query.Encode(), &page); err != nil {
 			return position, err
 		}
-		records, _, err := VerifyBatch(r.credentials, page.Batch)
+		records, err := revocation.ParseRecords(page.Records)
 		if err != nil {
 			return position, err
 		}
-		r.holder.AddBatch(page.Batch, records)
-		received, _ = received.AddRecords(records)
 		if isFirst || page.Start == (revocation.Cursor{}) {
-			local = findProgress(progresses, page.Start).local
+			current = findProgress(progresses, page.Start)
 		}
-		r.setProgress(page.Replica, progress{page.Next, local})
+		claimed, _ := current.unsigned.AddRecords(records)
+		received, _ = received.AddRecords(claimed)
+		current.remote = page.Next
+		current.unsigned, err = r.fetchBatches(ctx, baseURL, claimed, current.unsigned)
+		if len(current.unsigned) > revocation.MaxPageRecordCount {
+			return position, errors.Join(err, fmt.Errorf("%d revocation records of replica %s lack the signature of a second replica",
+				len(current.unsigned), page.Replica))
+		}
+		if r.setProgress(page.Replica, current); err != nil {
+			return position, err
+		}
 		query = url.Values{revocation.ParameterCursor: {page.Next.String()}}
 	}
 	// A failure leaves the records to the next read: it must not keep the holder from using this one.
-	if end, err := r.returnMissingRecords(ctx, baseURL, local, received); err == nil {
-		r.setProgress(page.Replica, progress{page.Next, end})
+	if current.local, err = r.returnMissingRecords(ctx, baseURL, current.local, received); err == nil {
+		r.setProgress(page.Replica, current)
 	}
 	return page.Position, nil
+}
+
+// fetchBatches gives the holder those of claimed that have enough signatures, and returns the others, also with an error.
+// attempted is an earlier result.
+func (r *Reader) fetchBatches(ctx context.Context, baseURL string, claimed, attempted revocation.Set) (unsigned revocation.Set, err error) {
+	r.holder.AdmitRequests(r.holder.GetLog().ListUncovered(claimed))
+	keysByIsRetry := map[bool][]model.KeyID{}
+	for _, record := range r.holder.GetLog().ListUncovered(claimed) {
+		isRetry := attempted.CoversRecord(record)
+		keysByIsRetry[isRetry] = append(keysByIsRetry[isRetry], record.KeyID)
+	}
+	// New keys have requests of their own, which no record without a second signature delays.
+	for _, isRetry := range []bool{false, true} {
+		for keys := range slices.Chunk(keysByIsRetry[isRetry], revocation.MaxBatchRecordCount) {
+			if err == nil {
+				err = r.fetchBatch(ctx, baseURL, revocation.BatchRequest{Keys: keys, IsRetry: isRetry})
+			}
+		}
+	}
+	return revocation.Set(r.holder.GetLog().ListUncovered(claimed)).RemoveExpired(time.Now()), err
+}
+
+func (r *Reader) fetchBatch(ctx context.Context, baseURL string, request revocation.BatchRequest) error {
+	var batch revocation.Batch
+	if err := r.client.Post(ctx, baseURL+revocation.PathBatch, request, &batch); err != nil {
+		return err
+	}
+	// The rest of the read stays usable for a cache that lists several addresses for a repository of one replica.
+	if len(batch.Signatures) < r.verifier.CountRequiredSignatures() {
+		return nil
+	}
+	records, err := r.verifier.VerifyBatch(batch)
+	if err == nil {
+		r.holder.AddBatch(batch, records)
+	}
+	return err
 }
 
 // returnMissingRecords sends the replica the holder's records after local that received lacks, and returns the end of those.
@@ -182,7 +218,7 @@ func (r *Reader) returnMissingRecords(
 	missingSet, _ := revocation.Set(nil).AddRecords(missing)
 	batches, err := r.holder.ListBatches(missingSet)
 	for _, batch := range batches {
-		// The replica refuses a batch for good if its signer's certificate is no longer valid.
+		// The replica refuses a batch for good if a signer's certificate is no longer valid.
 		postErr := r.client.Post(ctx, baseURL+revocation.PathRecords, batch, nil)
 		if postErr != nil && httpapi.GetStatus(postErr) != http.StatusBadRequest {
 			return local, postErr

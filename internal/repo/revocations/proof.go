@@ -1,0 +1,59 @@
+package revocations
+
+import (
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/revocation"
+)
+
+// maxProofBytes bounds what one request adds to a replica's log.
+const maxProofBytes = 12 << 10
+
+// proof is the content of revocation.Justification.Proof.
+type proof struct {
+	revocation.SignedRequest
+	// AdmittedAt is the time of the first replica, which gives every replica the same record.
+	AdmittedAt time.Time `json:"admitted_at"`
+}
+
+var allowRequester = httpapi.AllowAnyNetwork(identity.RoleCA, identity.RoleOperator)
+
+// admitProof adds the results of admitRequest for the signer of evidence, and returns them.
+func (s *Server) admitProof(evidence proof) (key ledger.Key, records []*revocation.Record, err error) {
+	content, err := json.Marshal(evidence)
+	if err != nil || len(content) > maxProofBytes {
+		return key, nil, httpapi.Errorf(http.StatusBadRequest, "the signed request is invalid or exceeds %d bytes", maxProofBytes)
+	}
+	signer, err := s.options.Credentials.Verify(evidence.GetSignedBytes(), evidence.Signature.Value, evidence.Signature.Chain)
+	if err != nil {
+		return key, nil, httpapi.Errorf(http.StatusForbidden, "signature of the request: %w", err)
+	}
+	if !allowRequester(s.options.Credentials.Identity(), signer) {
+		return key, nil, httpapi.Errorf(http.StatusForbidden, "the request is signed by %s, expected a CA or an operator", signer)
+	}
+	var request revocation.Request
+	if err := json.Unmarshal(evidence.Content, &request); err != nil {
+		return key, nil, httpapi.Errorf(http.StatusBadRequest, "content of the request: %w", err)
+	}
+	key, records, err = admitRequest(s.options.GetState(), s.GetLog(), signer, request, evidence.AdmittedAt)
+	if err == nil {
+		records[0].Justification.Proof = string(content)
+		s.addRecords(records)
+	}
+	return key, records, err
+}
+
+// AdmitRequests implements feed.Holder. It takes nothing from claimed but the requesters' signed requests.
+func (s *Server) AdmitRequests(claimed []*revocation.Record) {
+	for _, record := range claimed {
+		var evidence proof
+		if record.Justification != nil && json.Unmarshal([]byte(record.Justification.Proof), &evidence) == nil {
+			_, _, _ = s.admitProof(evidence) // A record that this replica cannot verify needs the signatures of two others.
+		}
+	}
+}
