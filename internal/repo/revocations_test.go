@@ -161,13 +161,21 @@ func TestRecordHasThePublicKeyOfAWithdrawnCertificate(t *testing.T) {
 }
 
 func TestCacheReturnsRecordsAfterARollbackOfEveryDisk(t *testing.T) {
+	checkReturnAfterRollback(t, firstASN, revocation.CauseEmergency, ledger.CauseUnknown)
+}
+
+func TestCacheReturnsTheFederationsRevocationAfterARollbackOfEveryDisk(t *testing.T) {
+	checkReturnAfterRollback(t, identity.FederationASN, revocation.CauseFederation, ledger.CauseFederation)
+}
+
+func checkReturnAfterRollback(t *testing.T, requesterASN uint32, recordCause revocation.Cause, ledgerCause ledger.Cause) {
 	c, members := startCluster(t, firstASN)
 	stolen := members[0].certifyRouter("r1")
 	require.NoError(t, members[0].publishKeys(t, []routerKey{stolen}))
 	c.killReplicas(allReplicas...)
 	backups := mapIndexes(allReplicas, c.backUpDisk)
 	c.startReplicas(allReplicas...)
-	requireRevoked(t, c.newOperatorClient(firstASN, 0), revocation.Request{SKI: stolen.SKI})
+	requireRevoked(t, c.newOperatorClient(requesterASN, 0), revocation.Request{SKI: stolen.SKI})
 	reader, holder := c.newRecordReader()
 	c.readRecords(reader, 0)
 	c.readRecords(reader, 0)
@@ -180,9 +188,9 @@ func TestCacheReturnsRecordsAfterARollbackOfEveryDisk(t *testing.T) {
 	require.NoError(t, Recover(&c.replicas[c.selectLongestLog()].settings, nil))
 	c.startReplicas(allReplicas...)
 	c.readRecords(reader, 3)
-	c.waitForRecord(1, stolen, revocation.CauseEmergency)
+	c.waitForRecord(1, stolen, recordCause)
 	c.requireMirrored(c.newMirror(0), members[0])
-	c.waitForLedgerCause(stolen, ledger.CauseUnknown)
+	c.waitForLedgerCause(stolen, ledgerCause)
 }
 
 func (c *cluster) selectLongestLog() (longest int) {

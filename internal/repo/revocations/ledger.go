@@ -50,14 +50,16 @@ func newRecord(key *ledger.Key, publicKey [65]byte, cause revocation.Cause, revo
 
 // ListMissingEntries returns the entries that tell state of those among records that it lacks, so that their CAs withdraw the
 // certificates and the key report has them. A record without a request yields one only while its key is published and unrevoked,
-// as after a rollback. Its cause is then unknown, which leaves room for the lost entry.
+// as after a rollback. Its cause is then unknown, which leaves room for the lost entry. The federation's revocation is always
+// restored, because it also bars the key under other ASNs and puts it in the SLURM file.
 func ListMissingEntries(state *ledger.State, records []*revocation.Record, now time.Time) (entries []ledger.Entry) {
 	for _, record := range records {
 		if record.Justification == nil && record.IsExpired(now) {
 			continue
 		}
+		isAlwaysRestored := record.Justification != nil || record.Cause == revocation.CauseFederation
 		for _, key := range state.ListHolders(record.SKI) {
-			if key.KeyID != record.KeyID || record.Justification == nil && (key.IsRevoked() || !key.IsPublished()) {
+			if key.KeyID != record.KeyID || !isAlwaysRestored && (key.IsRevoked() || !key.IsPublished()) {
 				continue
 			}
 			if entry := describeRecord(record, &key, now); entry.AffectsKey(&key) {
@@ -76,9 +78,13 @@ func describeRecord(record *revocation.Record, key *ledger.Key, now time.Time) l
 	if request := record.Justification; request != nil {
 		entry.Actor, entry.Reason, entry.SuspectedAt, entry.OccurredAt = request.Actor, request.Reason, request.SuspectedAt, request.RequestedAt
 		entry.Cause = ledger.CauseEmergency
-		if request.IsByFederation && key.Cause != ledger.CauseFederation {
-			entry.Kind, entry.Cause = ledger.KindKeyRevokedByFederation, ""
-		}
+	}
+	isByFederation := record.Cause == revocation.CauseFederation
+	if record.Justification != nil {
+		isByFederation = record.Justification.IsByFederation
+	}
+	if isByFederation && key.Cause != ledger.CauseFederation {
+		entry.Kind, entry.Cause = ledger.KindKeyRevokedByFederation, ""
 	}
 	return entry
 }
