@@ -51,7 +51,10 @@ func (m *member) findRollover(id string) *api.Rollover {
 // explainWait names the clock if that holds r, which may be nil, and says if its key is revoked all the same.
 func (m *member) explainWait(r *api.Rollover) *api.Rollover {
 	if r != nil && r.Phase == api.PhaseRevoke {
-		r.IsOldKeyRevoked = m.isAdmitted(r.OldSKI)
+		r.IsOldKeyRevoked = m.isAdmitted(r.OldSKI) && m.areAllAdmitted()
+		if r.IsOldKeyRevoked {
+			r.WaitReason = "the repository has not committed the revocation, so standard validators may still accept the key"
+		}
 	}
 	if r != nil && m.clockError != nil && !r.IsFinished() && (!r.Emergency || r.WaitCause == api.WaitRepository) {
 		r.WaitCause = api.WaitRepository

@@ -61,6 +61,10 @@ func (m *member) isAdmitted(ski model.SKI) bool {
 	return isAdmitted
 }
 
+func (m *member) areAllAdmitted() bool {
+	return !slices.ContainsFunc(m.revocations.loadValue(), func(request revocation.Request) bool { return !m.isAdmitted(request.SKI) })
+}
+
 func (m *member) sendRevocations(ctx context.Context, requests []revocation.Request) []error {
 	ctx, cancel := context.WithTimeout(ctx, ca.RecordTimeout)
 	defer cancel()

@@ -123,7 +123,8 @@ type Rollover struct {
 	FinishedAt                time.Time `json:"finished_at,omitzero"`
 	// RevokedSKIs lists the earlier keys whose revocation was acknowledged at RevocationAcknowledgedAt.
 	RevokedSKIs []model.SKI `json:"revoked_skis,omitempty"`
-	// IsOldKeyRevoked means that the replicas have stored the revocation record of OldSKI, which the ledger lacks so far.
+	// IsOldKeyRevoked means that the replicas have stored the revocation records of OldSKI and the other earlier keys,
+	// which the ledger lacks so far.
 	IsOldKeyRevoked bool `json:"old_key_revoked,omitempty"`
 	// SwitchResult and DrainResult say how those phases ended, and are empty for one that did not run.
 	// ResignSeconds is a measured re-sign time only with DrainComplete.

@@ -163,7 +163,8 @@ type rolloverFollower struct {
 	phase, notice         string
 	printedAt             time.Time
 	wasRevocationReported bool
-	wasRecordReported     bool
+	// recordReportedAt is when IsOldKeyRevoked was printed, or zero.
+	recordReportedAt time.Time
 }
 
 // runRollover starts the rollover and, if wait is set, follows it to its end.
@@ -178,6 +179,8 @@ func (f *rolloverFollower) runRollover(ctx context.Context, wait bool) (api.Roll
 	switch {
 	case wait && isRequestUndecided(err):
 		f.printLine(rollover, err.Error())
+	case f.request.Emergency && httpapi.GetStatus(err) == http.StatusGatewayTimeout:
+		return f.waitForRevocationRecord(ctx, err)
 	case err != nil, !wait && rollover.Phase != api.PhasePreempted:
 		return rollover, err
 	}
@@ -209,7 +212,7 @@ func (f *rolloverFollower) checkResult(ctx context.Context, rollover api.Rollove
 	return checkNotPreempted(rollover)
 }
 
-// followRollover polls until rollover ends. It continues across a restart or takeover of the CA.
+// followRollover polls until rollover ends, or lacks only a leader. It continues across a restart or takeover of the CA.
 func (f *rolloverFollower) followRollover(ctx context.Context, rollover api.Rollover) (api.Rollover, error) {
 	refusedSince := time.Now()
 	for f.reportProgress(rollover); !rollover.IsFinished(); {
@@ -222,6 +225,9 @@ func (f *rolloverFollower) followRollover(ctx context.Context, rollover api.Roll
 		case err == nil:
 			rollover = latest
 			f.reportProgress(rollover)
+			if isRevokedWithoutLeader(rollover) && !f.recordReportedAt.IsZero() && time.Since(f.recordReportedAt) > leaderTimeout {
+				return rollover, nil
+			}
 		case status == http.StatusConflict && !rollover.Durable && !errors.Is(err, errRepetitionRefused) &&
 			(hasTimedOut || !f.authority.CanFollowTakeover()):
 			return rollover, fmt.Errorf("rollover %s may be lost, so repeat the command at the active CA: %s", rollover.ID, err.Error())
@@ -264,8 +270,8 @@ func (f *rolloverFollower) pollRollover(ctx context.Context, known api.Rollover)
 }
 
 func (f *rolloverFollower) reportProgress(rollover api.Rollover) {
-	if isDelayed := !rollover.Durable || f.phase == api.PhaseRevoke; rollover.IsOldKeyRevoked && isDelayed && !f.wasRecordReported {
-		f.wasRecordReported = true
+	if isDelayed := !rollover.Durable || f.phase == api.PhaseRevoke; rollover.IsOldKeyRevoked && isDelayed && f.recordReportedAt.IsZero() {
+		f.recordReportedAt = time.Now()
 		f.printLine(rollover, fmt.Sprintf("revoked key %s: a majority of the replicas has its record; "+
 			"the rollover finishes once they have a leader", rollover.OldSKI))
 	}
@@ -314,6 +320,11 @@ func (f *rolloverFollower) printLine(rollover api.Rollover, text string) {
 }
 
 func addRolloverResult(output *textOutput, rollover api.Rollover, hasWaited bool) {
+	if isRevokedWithoutLeader(rollover) && (hasWaited || !rollover.Durable) {
+		output.addLine("%s: revoked key %s, and switched to key %s. Rollover %s is not finished, because the repository has no leader; "+
+			"until it has one, standard validators accept the old key.", rollover.Router, rollover.OldSKI, rollover.NewSKI, rollover.ID)
+		return
+	}
 	if !hasWaited && rollover.Phase != api.PhasePreempted {
 		output.addLine("Started %s rollover %s of %s (phase %s).", getRolloverKind(rollover), rollover.ID, rollover.Router, rollover.Phase)
 		return
