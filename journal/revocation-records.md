@@ -22,11 +22,26 @@ and the leader imports it into the ledger, so CAs, the refusal of publications a
 four more requests per batch of reads. Instead every replica long-polls every other, and an operator's request also waits for the ledger entry when there is a leader.
 The remaining window is a few round trips, against a promise of two cycles.
 
-**The replica signs batches, not records.** A signature is needed only so that a cache can return records. The requester's would expire or be revoked, typically right after
-an emergency, and derived records have no requester. A merged record would need a new one. So a replica signs what it serves, and a cache stores those batches. Routers trust
-their caches and get no signature. The cost: one compromised replica can now revoke a key for good, where v0.3.0 checked the trust anchor's signature on
-final revocations and let it only withhold keys. The remedy is a rollover. Signatures by a majority would prevent it, but not while any replica may derive a record from a ledger that one leader can falsify.
-A batch whose signer's certificate has expired or been revoked cannot be returned.
+**Two replicas sign a batch when it is served.** The first version had one signature, so one compromised replica could revoke any key for good, where v0.3.0 checked the
+trust anchor's signature on final revocations. The options were:
+
+| Option | Why not |
+|---|---|
+| The requester's signature alone | It expires or is revoked, typically right after an emergency. Derived records have no requester, and a cache does not know a key's owner. |
+| Signatures stored with each record | They expire or are revoked with a replica's certificate, and a new cache would verify two for each record of 90 days. |
+| Each cache counts the replicas' logs | Every cache would poll every replica, and one that reaches a single replica would learn nothing. |
+| A majority's signatures | A cache has no reliable count of the replicas, and a record would wait for a third replica. Two suffice against one compromised replica. |
+
+So a page only lists records, and the reader asks the same replica for a batch of those that it lacks. That replica has a peer sign the intersection of their versions, and shares the result
+among its readers. A record without a second signature stays in the reader's list and is asked for again, so it blocks neither the cursor nor later records. Among replicas the requester's signature
+also counts, which lets the last disk that has an acknowledged record pass it on. The cost is a round trip to the replica and one to its peer for each read with new records,
+about 1 kB, and that a replica which runs alone passes on nothing. A batch whose signer's certificate has expired or been revoked cannot be returned. Routers trust their caches and get no signature.
+
+A replica that forges Raft messages can still put a revocation in every ledger, as in v0.3.0, where the others then withheld the key. Only records derived from commits that their authority has signed would
+end that, and CAs of v0.3.0 sign none.
+
+**An emergency without a leader succeeds once the router has switched.** A CA without a quorum may be superseded, and then knows only some keys. But a router refuses a key under an older lease than it has seen,
+so its switch proves that the old keys are the ones to revoke. The command exits with 0 when the replicas have their records. It does not for `--all-keys`, which must publish, or for a quarantine, which must outlive the CA.
 
 **A cursor is the length and hash of a log's prefix.** Each node has its own order. With the hash a rollback or another replica shows as a mismatch, which selects the whole log,
 and the reader then sees what the replica lacks. No epoch or identifier is stored.
@@ -43,7 +58,7 @@ most one refresh timeout. Scheduled records end no long-poll, which keeps the pa
 
 | Per rollover | v0.3.0 | Now |
 |---|---|---|
-| A cache reads, with 0, 700 and 5,600 retired keys of other members | 6.6, 84 and 628 kB | 7.5, 7.6 and 7.7 kB |
+| A cache reads, with 0, 700 and 5,600 retired keys of other members | 6.6, 84 and 628 kB | 8.5, 8.6 and 8.6 kB |
 | A router writes, with 3,400 keys in its view and 10,200 revoked | 3.2 MB | 354 B, and about 200 B for each further cache |
 | The same with 51,000 revoked (v0.3.0) or 81,600 (now) | 14.9 MB | 354 B |
 

@@ -54,7 +54,7 @@ func TestIntersectionAddsNothingToEitherVersion(t *testing.T) {
 		common := own.Intersect(claimed)
 		require.Same(t, own, own.Merge(common), "seed %d", seed)
 		require.Same(t, claimed, claimed.Merge(common), "seed %d", seed)
-		require.Equal(t, claimed, own.Merge(claimed).Intersect(claimed).Merge(&Record{PublicKey: claimed.PublicKey, RevokedAt: claimed.RevokedAt}))
+		require.Equal(t, claimed, claimed.Intersect(claimed), "seed %d", seed)
 		require.Equal(t, Set{own}.CoversRecord(claimed), Set{common}.CoversRecord(claimed), "seed %d", seed)
 	}
 }
