@@ -52,7 +52,8 @@ func TestOneReplicaCannotForgeARevocation(t *testing.T) {
 		require.Equal(t, http.StatusBadRequest, post(replica, revocation.PathRecords, batch, nil))
 		require.Equal(t, http.StatusBadRequest, post(c.newHTTPClient(0, identity.RoleCache), revocation.PathRecords, batch, nil))
 		reader, holder := c.newRecordReader()
-		_, _ = reader.ReadChanges(t.Context(), c.startMockReplica(batch), 0)
+		_, err := reader.ReadChanges(t.Context(), c.startMockReplica(batch), 0)
+		require.NoError(t, err, "the rest of a read stays usable")
 		require.Empty(t, holder.GetLog().Set, "signers %q", signers)
 	}
 	reader, holder := c.newRecordReader()

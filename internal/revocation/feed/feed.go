@@ -187,15 +187,11 @@ func (r *Reader) fetchBatch(ctx context.Context, baseURL string, request revocat
 	if err := r.client.Post(ctx, baseURL+revocation.PathBatch, request, &batch); err != nil {
 		return err
 	}
-	// The rest of the read stays usable for a cache that lists several addresses for a repository of one replica.
-	if len(batch.Signatures) < r.verifier.CountRequiredSignatures() {
-		return nil
-	}
-	records, err := r.verifier.VerifyBatch(batch)
-	if err == nil {
+	// A refused batch is asked for again. The read must succeed, since it may bring the TLS root of the second signer.
+	if records, err := r.verifier.VerifyBatch(batch); err == nil {
 		r.holder.AddBatch(batch, records)
 	}
-	return err
+	return nil
 }
 
 // returnMissingRecords sends the replica the holder's records after local that received lacks, and returns the end of those.
