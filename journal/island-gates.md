@@ -54,6 +54,21 @@ sessions (1301). They miss the loss of the second wave's quiescence, the new lea
 Unit tests found two more counterexamples. A router that claimed a new session before its peer had reported it looked dead, so a claim now needs a later change at the peer to be contradicted.
 And a cache did not summarize a heartbeat again when the router's island arrived, which cost a wave 60 s.
 
+## A session reset opened the stage gate
+
+A model review found this on real processes. The first report of a reset made every router behind that session count as stopped, until the other end's report arrived.
+The gate opened in that window although a cut-off router three hops away lacked the key, and that router lost all 20 routes (`knownissues/scripts/session-reset-opens-stage-gate`).
+The same window ended a drain's fixed wait. The model had missed it, because it checks only the drain's routes.
+
+| Option | Result |
+|---|---|
+| Count the end of a session only after a grace period | It depends on the delay of reports, and does not cover the time to reconnect. |
+| Await every router that an ended session links | Each dead router would hold a young standby for 210 s. |
+| Await such a router only if it is known to be cut off: a session outlasted its reports by more than the hold time, or it reports a stale view | Chosen. The relay gives every other router the key when it returns. |
+
+This departs from the bound for a dead router: one that was cut off before it died delays a gate for 210 s after its last session.
+A router that stays away for longer and returns still cut off lacks the key, as does any cut-off router that joins an island.
+
 ## Measurements
 
 On a machine with a load of about 200 on 32 cores, five routers, default timers, and a fault at a router of another island

@@ -74,6 +74,9 @@ func TestSilentRouterIsAwaitedUntilItsSessionsHaveEnded(t *testing.T) {
 	assert.Equal(t, 2, f.getStageEvidence().NonReportingCount)
 
 	f.sendReport("a")
+	assert.Equal(t, "a b c", f.listAwaited(), "b was cut off, so the session may return")
+	f.now = f.now.Add(f.cycle.SessionLinger() + time.Second)
+	f.sendReport("a")
 	assert.Equal(t, "a", f.listAwaited())
 	assert.Zero(t, f.getStageEvidence().NonReportingCount)
 	query := api.GateQuery{Router: "c", Position: testPosition, Silent: api.SilentAwaited}
@@ -285,4 +288,67 @@ func TestEarlierCAWaitsForTheHoldoutsOfItsIslandOnly(t *testing.T) {
 	assert.Equal(t, 2, response.Evidence[0].ProtectedCount)
 	assert.Equal(t, 3, response.Evidence[1].ProtectedCount)
 	assert.Equal(t, 3, response.Evidence[2].HoldoutCount, "not every replica has islands")
+}
+
+// cutOffRouterD leaves the chain a, b, c, d, of which d has run without reports for two cycles.
+func (f *islandFixture) cutOffRouterD() {
+	f.sendReport("d", "c")
+	f.now = f.now.Add(2 * testCycle)
+	f.sendReport("a", "b")
+	f.sendReport("b", "a", "c")
+	f.sendReport("c", "b", "d")
+	f.now = f.now.Add(time.Second)
+}
+
+func TestFirstReportOfASessionResetDoesNotRemoveACutOffRouter(t *testing.T) {
+	for name, peers := range map[string][]string{"a": nil, "b": {"a"}, "c": {"b"}} {
+		f := newIslandFixture()
+		f.cutOffRouterD()
+		f.sendReport(name, peers...)
+		assert.Equal(t, "a b c d", f.listAwaited(), name)
+		assert.Equal(t, 1, f.getStageEvidence().NonReportingCount, name)
+	}
+}
+
+func TestSessionResetAtAStubKeepsTheFixedWaitForACutOffRouter(t *testing.T) {
+	f := newIslandFixture()
+	f.cutOffRouterD()
+	f.sendReport("b", "a", "c", "e")
+	f.sendReport("e", "b")
+	f.now = f.now.Add(time.Second)
+	f.sendReport("e")
+	assert.Equal(t, 1, f.EvaluateGate(64501, api.GateQuery{Router: "a", Probe: testProbe}, f.now).NonReportingCount)
+}
+
+func TestCutOffRouterLeavesTheIslandOnceItsLastSessionHasLingered(t *testing.T) {
+	f := newIslandFixture()
+	f.cutOffRouterD()
+	for _, expected := range []string{"a b c d", "a b c"} {
+		f.sendReport("a", "b")
+		f.sendReport("b", "a", "c")
+		f.sendReport("c", "b")
+		assert.Equal(t, expected, f.listAwaited())
+		f.now = f.now.Add(f.cycle.SessionLinger() + time.Second)
+	}
+}
+
+func TestSessionResetDoesNotRemoveARouterThatReportsAStaleView(t *testing.T) {
+	f := newIslandFixture()
+	sendStaleReport := func(peers ...string) {
+		f.sequence++
+		report := buildSessionReport("b", f.sequence, peers...)
+		report.Fresh = false
+		f.AddReport(report, f.now)
+	}
+	f.sendReport("a", "b")
+	sendStaleReport("a")
+	f.now = f.now.Add(time.Second)
+	f.sendReport("a")
+	assert.Equal(t, "a b", f.listAwaited())
+	sendStaleReport()
+	assert.Equal(t, "a b", f.listAwaited())
+	f.now = f.now.Add(f.cycle.SessionLinger() + time.Second)
+	f.sendReport("a")
+	sendStaleReport()
+	assert.Equal(t, "a", f.listAwaited())
 }

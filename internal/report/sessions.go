@@ -30,6 +30,8 @@ type session struct {
 	isRelay bool
 	// claimedAt is when the router first reported an established session.
 	claimedAt time.Time
+	// lastClaimedAt is when the router last reported as established a session that has ended since, or zero.
+	lastClaimedAt time.Time
 	// expiresAt is set for a session that the router no longer lists.
 	expiresAt time.Time
 }
@@ -44,6 +46,14 @@ func findSession(sessions []session, peerID uint64) *session {
 
 func (s *session) hasExpired(now time.Time) bool {
 	return !s.expiresAt.IsZero() && now.After(s.expiresAt)
+}
+
+// getLastClaimTime returns when the router last reported entry, one of its sessions, as established, or zero.
+func (s *routerState) getLastClaimTime(entry *session) time.Time {
+	if entry.state == sessionEstablished {
+		return s.lastReportAt
+	}
+	return entry.lastClaimedAt
 }
 
 func haveSameSessions(x, y *api.RouterDetails) bool {
@@ -79,6 +89,12 @@ func (s *routerState) updateSessions(previous *routerState, linger time.Duration
 	}
 	slices.SortStableFunc(sessions, func(x, y session) int { return cmp.Compare(x.peerID, y.peerID) })
 	s.sessions = slices.CompactFunc(sessions, func(x, y session) bool { return x.peerID == y.peerID })
+	for index := range s.sessions {
+		entry := &s.sessions[index]
+		if earlier := findSession(previous.sessions, entry.peerID); earlier != nil && entry.state != sessionEstablished {
+			entry.lastClaimedAt = previous.getLastClaimTime(earlier)
+		}
+	}
 	if hasChanged {
 		s.sessionsChangedAt = now
 	}

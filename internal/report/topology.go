@@ -32,8 +32,11 @@ type vertex struct {
 	isClaimed bool
 	// isRetained means that such a router retains its routes, and isMissed that one has lost a session with it.
 	isRetained, isMissed bool
-	hasForeignPeer       bool
-	role                 role
+	// isCutOff means that such a router lists a session with it, even an ended one, and that it has run without reports or
+	// without a fresh view. The relay has then failed to give it keys, so it would return from a session reset without them.
+	isCutOff       bool
+	hasForeignPeer bool
+	role           role
 	// cluster is nil for a responsive router.
 	cluster   *cluster
 	component *component
@@ -47,7 +50,7 @@ type vertex struct {
 // cluster is a set of unresponsive routers whose last reports link them. Either all may be running, or all have stopped.
 type cluster struct {
 	vertices []*vertex
-	// isRunning means that a responsive router has a session with one of them, or that one had a peer which cannot tell.
+	// isRunning means that a responsive router has a session with one of them, that one is cut off, or that one had a peer which cannot tell.
 	isRunning bool
 }
 
@@ -241,10 +244,18 @@ func (t *topology) markPeers(v *vertex) {
 		peer.isClaimed = peer.isClaimed || entry.state == sessionEstablished
 		peer.isRetained = peer.isRetained || entry.state == sessionRetained
 		peer.isMissed = peer.isMissed || entry.state != sessionEstablished
-		if entry.state == sessionEstablished && v.isResponsive && peer.cluster != nil {
+		peer.isCutOff = peer.isCutOff || peer.hasReported && !peer.report.Fresh || t.hasOutlivedReports(peer, v, entry)
+		if peer.cluster != nil && (entry.state == sessionEstablished && v.isResponsive || peer.isCutOff) {
 			peer.cluster.isRunning = true
 		}
 	}
+}
+
+// hasOutlivedReports reports whether entry, the session of witness with v, has outlasted the reports of v for longer than if v had stopped.
+func (t *topology) hasOutlivedReports(v, witness *vertex, entry *session) bool {
+	// A heartbeat is sent after one poll interval, and its cache forwards it after at most another.
+	limit := 2*t.cycle.PollInterval() + max(t.cycle.DefaultHoldTime(), v.getDetails().HoldTime, witness.getDetails().HoldTime)
+	return witness.getLastClaimTime(entry).After(v.lastReportAt.Add(limit))
 }
 
 // assignRole also links a stopped router to its last peers, as long as one of them retains its routes or it is dormant.
@@ -257,7 +268,7 @@ func (t *topology) assignRole(v *vertex) {
 	}
 	switch {
 	case !v.record.isEnrolled:
-	case v.isResponsive && (hasRoutes || v.isClaimed || v.hasForeignPeer), !v.isResponsive && v.cluster.isRunning:
+	case v.isResponsive && (hasRoutes || v.isClaimed || v.isCutOff || v.hasForeignPeer), !v.isResponsive && v.cluster.isRunning:
 		v.role = roleMember
 	case !v.isResponsive && lacksRelay && !v.isExempt:
 		v.role = roleDormant
