@@ -1,9 +1,11 @@
 package checker
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -145,5 +147,37 @@ func TestOnlyAStaleViewAsOldAsAManifestMayLackAKey(t *testing.T) {
 	runLogCases(t, []logCase{
 		{"expired", "", removeKey(700 * time.Second)},
 		{"not expired", "P3: lacks key", removeKey(770 * time.Second)},
+	})
+}
+
+func TestRouterWhoseSessionsEndedMayOnlyRelabelItsRoutes(t *testing.T) {
+	isStart := func(event api.KeyEvent) bool { return event.Type == api.EventRolloverStarted }
+	// stopRouter applies a fault of faultType to node from start until end, and retires r3's route at second 311.
+	stopRouter := func(faultType, node string, start, end int) func(*testLab) {
+		return func(l *testLab) {
+			l.evidence.KeyEvents[slices.IndexFunc(l.evidence.KeyEvents, isStart)].Rollover.StartedAt = makeTime(260) // The drain is short.
+			l.addFault(start, end, inventory.FaultRecord{Type: faultType, Scope: scopeAll, Nodes: []string{node}})
+			l.retireUsedKey(model.RouteValid)
+		}
+	}
+	pauseRouter := stopRouter(faultPause, "router:r3", 290, 311)
+	runLogCases(t, []logCase{
+		{"paused", "", pauseRouter},
+		{"partitioned", "", stopRouter(faultPartition, "router:r3", 290, 311)},
+		{"within the hold time", "P2: while it was in use", stopRouter(faultPause, "router:r3", 307, 311)},
+		{"back before the revocation", "P2: while it was in use", stopRouter(faultPause, "router:r3", 250, 280)},
+		{"its peer was paused", "P2: while it was in use", stopRouter(faultPause, "router:r2", 290, 311)},
+		{"lost afterwards", "P2: while it was in use", func(l *testLab) {
+			pauseRouter(l)
+			l.dropRoute(312, l.oldKey, model.RouteInvalid, transition.CauseKeyRemoved)
+		}},
+		{"best route changes", "P2: best route changed", func(l *testLab) {
+			pauseRouter(l)
+			l.addBest(311, model.RouteRetired)
+		}},
+		{"downgraded", "P2: while it was in use", func(l *testLab) {
+			pauseRouter(l)
+			l.logs["r3"][len(l.logs["r3"])-1].Route.State = model.RouteUnsigned
+		}},
 	})
 }
