@@ -58,7 +58,7 @@ And a cache did not summarize a heartbeat again when the router's island arrived
 
 A model review found this on real processes. The first report of a reset made every router behind that session count as stopped, until the other end's report arrived.
 The gate opened in that window although a cut-off router three hops away lacked the key, and that router lost all 20 routes (`knownissues/scripts/session-reset-opens-stage-gate`).
-The same window ended a drain's fixed wait. The model had missed it, because it checks only the drain's routes.
+The same window ended a drain's fixed wait. The model had not found it.
 
 | Option | Result |
 |---|---|
@@ -85,4 +85,7 @@ router, waited 60 s in `stage` on v0.3.0, and now switches at once.
 | 600 | 1.5 ms | 2.8 ms |
 | 6,000 | 12 ms | 28 ms |
 
-Sending each probe to each cache of its island still takes caches × keys bytes. Nothing was measured on more than nine real routers.
+Sending each probe to each cache of its island still takes caches × keys bytes.
+
+A lab of 70 routers and the `small` preset passed the audit with 36 scheduled rollovers each (20 s cycles, hold time 9 s for the former), while routers were killed, paused and partitioned
+and two replicas were killed at each phase. No rollover took over 10 s. [The relay's entry](relay.md) has `bench failures`.
