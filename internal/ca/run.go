@@ -86,9 +86,7 @@ func (r Roles) Run(ctx context.Context, configPath string) error {
 		return err
 	}
 	// A crash in saveIssuer leaves a copy of the key. A directory that has become read-only must not prevent the start.
-	if keyPath, err := durable.ResolveLink(files.KeyFile.String()); err == nil {
-		_ = durable.RemoveTemporaryFiles(filepath.Dir(keyPath), filepath.Base(keyPath))
-	}
+	_ = durable.RemoveTemporaryCopies(files.KeyFile.String())
 	// Signals keep their meaning between two nodes.
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGTERM, syscall.SIGINT)
 	defer stop()

@@ -191,15 +191,27 @@ func (m *Member) certifyKey(event *authority.Event, certified certification) {
 			m.Enrolment.Keys = Setting[[]Key]{[]Key{m.Enrolment.Keys.Value[0], key}, event.OccurredAt}
 		}
 	case len(certified.ASNs) > 0:
+		prefixes := selectLaterSetting(m.Enrolment.Prefixes, Setting[[]netip.Prefix]{certified.Prefixes, event.OccurredAt})
+		asns := selectLaterSetting(m.Enrolment.ASNs, Setting[[]uint32]{certified.ASNs, event.OccurredAt})
+		if !slices.Equal(prefixes.Value, certified.Prefixes) || !slices.Equal(asns.Value, certified.ASNs) {
+			key.Serial = HashSerial(key.Serial, fmt.Append(nil, prefixes.Value, asns.Value)) // The command's response has the former serial.
+		}
 		if m.IsCertified() {
 			m.endEnrolment(m.Enrolment.SKI, event.OccurredAt)
 		}
 		m.AdmittedAt = event.OccurredAt
 		m.Enrolment = Enrolment{
 			SKI: event.EnrolmentSKI, Validity: certified.Validity, Keys: Setting[[]Key]{[]Key{key}, event.OccurredAt},
-			Prefixes: Setting[[]netip.Prefix]{certified.Prefixes, event.OccurredAt}, ASNs: Setting[[]uint32]{certified.ASNs, event.OccurredAt},
+			Prefixes: prefixes, ASNs: asns,
 		}
 	}
+}
+
+func selectLaterSetting[T any](current, next Setting[T]) Setting[T] {
+	if current.DecidedAt.After(next.DecidedAt) {
+		return current
+	}
+	return next
 }
 
 // deriveSerial returns the serial number that key has after event. Every host derives the same one, and so issues the same certificate.
@@ -292,9 +304,9 @@ func (m *Member) endEnrolment(ski model.SKI, endedAt time.Time) {
 func (m *Member) setTLSKey(event *authority.Event, key TLSKey) {
 	switch {
 	case m.IsTLSKeyRevoked(key):
-	case m.IsEnrolledAs(event.EnrolmentSKI):
+	case m.IsEnrolledAs(event.EnrolmentSKI) && !m.Enrolment.TLSKeySetAt.After(event.OccurredAt):
 		m.revokeTLSKeys(slices.DeleteFunc(slices.Clone(m.TLSKeys), key.isEqual), event.OccurredAt)
-		m.TLSKeys = []TLSKey{key}
+		m.TLSKeys, m.Enrolment.TLSKeySetAt = []TLSKey{key}, event.OccurredAt
 	case !m.HasTLSKey(key):
 		m.revokeTLSKeys([]TLSKey{key}, event.OccurredAt)
 	}

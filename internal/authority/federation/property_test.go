@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
@@ -52,6 +53,7 @@ type modelMember struct {
 	asns                   []uint32
 	admittedAt, revokedAt  time.Time
 	prefixesAt, asnsAt     time.Time
+	tlsKeyAt               time.Time
 	endedKeys, endedTLSKey map[string]bool
 }
 
@@ -88,6 +90,7 @@ func TestNoOutboxTakeoverOrRestoreUndoesADecision(t *testing.T) {
 	t.Log(counts)
 	for _, name := range []string{
 		"enrolments", "overtaken enrolments", "revocations", "spared enrolments", "changes", "overtaken changes", "replaced keys", "repetitions",
+		"replaced TLS keys", "overtaken TLS keys",
 	} {
 		require.Greater(t, counts[name], int(*scheduleCount)/10, name)
 	}
@@ -164,6 +167,9 @@ func (s *simulation) queueCommand(host *simulatedHost, asn uint32, choice int) {
 	default:
 		certified.Key, certified.TLSKey = member.Enrolment.Keys.Value[0], member.TLSKeys[0]
 		certified.Key.Serial = nil
+		if choice < 6 {
+			certified.TLSKey = key.SKI[:]
+		}
 		request.Certification = certified
 	}
 	host.directory.outbox = append(slices.Clip(host.directory.outbox), command{request, s.now})
@@ -225,17 +231,19 @@ func (s *simulation) applyToModel(c command) {
 		}
 	case isCurrent:
 		s.changeModel(m, c)
+		s.changeModelTLSKey(m, c)
 	case m.endedKeys["enrolment "+c.EnrolmentSKI.String()] || m.endedTLSKey[string(certified.TLSKey)] ||
 		c.issuedAt.Before(m.admittedAt) || c.issuedAt.Before(m.revokedAt):
 		m.endedTLSKey[string(certified.TLSKey)] = true
 		s.counts["overtaken enrolments"]++
 	default:
 		if len(m.keys) == 0 {
-			m.prefixes, m.asns = nil, []uint32{c.ASN}
+			m.prefixes, m.asns, m.prefixesAt, m.asnsAt = nil, []uint32{c.ASN}, c.issuedAt, c.issuedAt
 		}
 		m.endEnrolment()
 		m.enrolment, m.keys, m.tlsKey = c.EnrolmentSKI, []model.SKI{certified.Key.SKI}, string(certified.TLSKey)
-		m.admittedAt, m.prefixesAt, m.asnsAt = c.issuedAt, c.issuedAt, c.issuedAt
+		m.admittedAt, m.tlsKeyAt = c.issuedAt, c.issuedAt
+		m.prefixesAt, m.asnsAt = clock.SelectLater(m.prefixesAt, c.issuedAt), clock.SelectLater(m.asnsAt, c.issuedAt)
 		s.changeModel(m, c)
 		s.counts["enrolments"]++
 	}
@@ -250,6 +258,19 @@ func (s *simulation) changeModel(m *modelMember, c command) {
 	}
 	if asns := c.Certification.ASNs; asns != nil && !c.issuedAt.Before(m.asnsAt) {
 		m.asns, m.asnsAt = *asns, c.issuedAt
+	}
+}
+
+func (s *simulation) changeModelTLSKey(m *modelMember, c command) {
+	switch key := string(c.Certification.TLSKey); {
+	case key == m.tlsKey || m.endedTLSKey[key]:
+	case c.issuedAt.Before(m.tlsKeyAt):
+		m.endedTLSKey[key] = true
+		s.counts["overtaken TLS keys"]++
+	default:
+		m.endedTLSKey[m.tlsKey] = true
+		m.tlsKey, m.tlsKeyAt = key, c.issuedAt
+		s.counts["replaced TLS keys"]++
 	}
 }
 
@@ -320,6 +341,9 @@ func (s *simulation) checkReplay() {
 		events, forkedState = forkedState.DecideRequests([]Request{queued.Request}, Clock{Now: s.now})
 		for _, event := range events {
 			isChanged[Fold{}.GetSubject(event)] = true
+			if event.Kind == kindTLSKeySet {
+				isChanged[fmt.Sprint("tls/", event.Member)] = true
+			}
 		}
 	}
 	delete(isChanged, "")
@@ -332,6 +356,13 @@ func (s *simulation) checkReplay() {
 			for _, revoked := range branch.RevokedTLSKeys {
 				require.True(s.t, member.IsTLSKeyRevoked(revoked.Key), "the merge has lost a TLS revocation")
 			}
+		}
+		if member.IsCertified() && member.Enrolment.SKI == forked.Enrolment.SKI && isChanged[fmt.Sprint("tls/", asn)] {
+			require.Equal(s.t, forked.TLSKeys, member.TLSKeys, "the replay has undone a later TLS authority")
+		}
+		if member.IsCertified() && isChanged[fmt.Sprintf("member/%d/%s", asn, kindPrefixesSet)] && forked.IsCertified() &&
+			!lostState.Members[asn].RevokedAt.After(recovered.Members[asn].RevokedAt) {
+			require.Equal(s.t, forked.Enrolment.Prefixes.Value, member.Enrolment.Prefixes.Value, "the replay has undone later prefixes")
 		}
 		if isChanged[fmt.Sprintf("member/%d/admission", asn)] {
 			require.Equal(s.t, forked.IsCertified(), member.IsCertified(), "the replay has undone a later enrolment or revocation")

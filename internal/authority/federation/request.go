@@ -22,6 +22,8 @@ type Request struct {
 	ASN uint32 `json:"asn"`
 	// RequestedAt is on the host's clock.
 	RequestedAt time.Time `json:"requested_at"`
+	// IsImported means that RequestedAt is from a file of an earlier release. Any host may have written that, so Clock.Offset does not apply.
+	IsImported bool `json:"-"`
 	// Supersedes is the member's latest committed decision that the host knew, and PreviousID its latest request that had an effect.
 	// The request follows both, whatever a clock says.
 	Supersedes time.Time `json:"supersedes,omitzero"`
@@ -102,6 +104,9 @@ func (s State) decideRequest(request Request, now Clock) []authority.Event {
 	if _, isDecided := d.member.findRequest(request.ID); isDecided {
 		return nil
 	}
+	if request.IsImported {
+		now.Offset = 0
+	}
 	// A clock that was ahead at the request and has been corrected since must not put a future time into the state.
 	requestedAt := clock.SelectEarlier(request.RequestedAt.Add(now.Offset), now.Now)
 	previousAt, _ := d.member.findRequest(request.PreviousID)
@@ -145,10 +150,7 @@ func (d *decision) isLatestAdmission() bool {
 
 func (d *decision) enrolMember(certified Certification) {
 	if d.member.IsKeyEnded(certified.Key.SKI, d.EnrolmentSKI) || d.member.IsTLSKeyRevoked(certified.TLSKey) || !d.isLatestAdmission() {
-		// The command has already handed out a certificate for the TLS key.
-		if !d.member.HasTLSKey(certified.TLSKey) {
-			d.revokeTLSKeys(certified.TLSKey)
-		}
+		d.revokeOvertakenTLSKey(certified.TLSKey)
 		return
 	}
 	enrolled := certification{Key: certified.Key, Prefixes: d.member.Enrolment.Prefixes.Value, ASNs: d.member.Enrolment.ASNs.Value,
@@ -188,8 +190,17 @@ func (d *decision) changeEnrolment(certified Certification) {
 	if certified.Validity.NotAfter.After(enrolment.Validity.NotAfter) {
 		addChange(kindRenewed, d.decidedAt, certified.Validity)
 	}
-	if d.decidedAt.After(d.member.AdmittedAt) && !d.member.IsTLSKeyRevoked(certified.TLSKey) {
+	if enrolment.TLSKeySetAt.After(d.decidedAt) {
+		d.revokeOvertakenTLSKey(certified.TLSKey)
+	} else if d.decidedAt.After(d.member.AdmittedAt) && !d.member.IsTLSKeyRevoked(certified.TLSKey) {
 		d.setTLSKey(certified.TLSKey)
+	}
+}
+
+// revokeOvertakenTLSKey revokes key unless it is the member's, because the command has already issued a certificate for it.
+func (d *decision) revokeOvertakenTLSKey(key TLSKey) {
+	if !d.member.HasTLSKey(key) {
+		d.revokeTLSKeys(key)
 	}
 }
 

@@ -61,6 +61,8 @@ type Enrolment struct {
 	// ASNs includes the member's own.
 	ASNs     Setting[[]uint32] `json:"asns"`
 	Validity Validity          `json:"validity"`
+	// TLSKeySetAt is the time of the decision that set Member.TLSKeys, or zero if an earlier release made it.
+	TLSKeySetAt time.Time `json:"tls_key_set_at,omitzero"`
 }
 
 // Setting is a value with the time of the decision that set it.
@@ -188,7 +190,7 @@ func (m Member) findRequest(id string) (decidedAt time.Time, isDecided bool) {
 func (m Member) getLastDecisionTime() (latest time.Time) {
 	enrolment := m.Enrolment
 	for _, decidedAt := range []time.Time{
-		m.AdmittedAt, m.RevokedAt, enrolment.Keys.DecidedAt, enrolment.Prefixes.DecidedAt, enrolment.ASNs.DecidedAt,
+		m.AdmittedAt, m.RevokedAt, enrolment.Keys.DecidedAt, enrolment.Prefixes.DecidedAt, enrolment.ASNs.DecidedAt, enrolment.TLSKeySetAt,
 	} {
 		latest = clock.SelectLater(latest, decidedAt)
 	}

@@ -133,6 +133,14 @@ func (a *anchorDaemon) recoverMembers(ctx context.Context, readBack publisher.Re
 	if _, err := a.readRollovers(ctx); err != nil {
 		return err
 	}
+	var trust api.Trust
+	needsSeed := a.log.GetView().Revision == 0
+	if needsSeed {
+		var err error
+		if trust, err = a.Repository.ReadTrust(ctx); err != nil {
+			return fmt.Errorf("read the TLS revocations: %w", err)
+		}
+	}
 	a.reconcileMutex.Lock()
 	removals := removalGate{timeout: a.Settings.ManifestLifetime.Duration()}
 	if a.members != nil {
@@ -140,7 +148,9 @@ func (a *anchorDaemon) recoverMembers(ctx context.Context, readBack publisher.Re
 	} else {
 		record := a.adoptRecord(readBack.Record)
 		removals.pending = record.listRemovals()
-		a.prepareSeed(readBack, record)
+		if needsSeed {
+			a.prepareSeed(readBack, record, trust.TLSUpdate)
+		}
 	}
 	a.members = newCertificateSet(readBack, removals)
 	a.reconcileMutex.Unlock()
@@ -153,8 +163,9 @@ func (a *anchorDaemon) reconcileState(ctx context.Context) error {
 	defer a.reconcileMutex.Unlock()
 	queued, invalid := a.directory.readOutbox(a.keys.stored.Certificate)
 	ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, invalid.joinErrors(""))
-	if view := a.log.GetView(); a.members == nil && (!view.IsRead || view.Revision == 0) {
-		return nil // The first read-back, or the first read of the log, calls again.
+	// The ledger's view has the clock offset, without which a queued request would be ordered by this host's clock.
+	if view := a.log.GetView(); a.members == nil && (!view.IsRead || view.Revision == 0 || !a.Ledger.GetView().IsRead) {
+		return nil // The first read-back, or the first read of the log or the ledger, calls again.
 	}
 	err := a.commitInputs(ctx, queued)
 	if ctx.Err() == nil {
@@ -276,6 +287,7 @@ func (a *anchorDaemon) setDesired(state federation.State) {
 // inputVersion identifies the inputs of reconcileState.
 type inputVersion struct {
 	revision, epoch, ledgerPosition uint64
+	isLogRead, isLedgerRead         bool
 	endorsedSKI                     model.SKI
 	directoryTime, authorityTime    time.Time
 }
@@ -287,10 +299,11 @@ func (a *anchorDaemon) readInputVersion() inputVersion {
 		}
 		return time.Time{}
 	}
-	view := a.log.GetView()
+	view, ledgerView := a.log.GetView(), a.Ledger.GetView()
 	_, endorsedSKI := a.GetEndorsement()
 	return inputVersion{
-		revision: view.Revision, epoch: view.Epoch, ledgerPosition: a.Ledger.GetView().GetPosition(), endorsedSKI: endorsedSKI,
+		revision: view.Revision, epoch: view.Epoch, ledgerPosition: ledgerView.GetPosition(), endorsedSKI: endorsedSKI,
+		isLogRead: view.IsRead, isLedgerRead: ledgerView.IsRead,
 		directoryTime: readModificationTime(string(a.directory)),
 		authorityTime: readModificationTime(filepath.Join(a.getAuthorityDirectory(), identity.AuthorityFileName)),
 	}

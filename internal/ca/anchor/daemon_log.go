@@ -64,21 +64,20 @@ func (a *anchorDaemon) setProvisional(state federation.State) {
 	a.provisional = &state
 }
 
-// prepareSeed makes what the repository has the provisional state, unless it has the log. It requires reconcileMutex.
-func (a *anchorDaemon) prepareSeed(readBack publisher.ReadBack, record anchorRecord) {
-	if a.log.GetView().Revision > 0 {
-		return
-	}
+// prepareSeed makes what the repository has the provisional state. It requires reconcileMutex.
+func (a *anchorDaemon) prepareSeed(readBack publisher.ReadBack, record anchorRecord, tlsUpdate []byte) {
 	history, _ := loadVersionedJSON[releasedKeyHistory](a.directory.joinPath(keyHistoryFileName)) // readOutbox reports an invalid file.
 	in := seedInputs{
 		readBack: readBack, record: record, ledger: a.Ledger.GetView().State, tlsKeys: slices.Concat(record.TLSKeys, history.TLSKeys),
-		now: a.getClock().Now,
+		tlsRevocations: identity.ParseMemberRevocations(tlsUpdate), now: a.getClock().Now,
 	}
 	in.rollovers, _ = a.verifyRollovers() // publishState reports an invalid one.
 	if root, err := identity.LoadAuthority(a.getAuthorityDirectory()); err == nil {
-		for asn, digests := range root.ListMemberKeys() {
-			for _, digest := range digests {
-				in.tlsKeys = append(in.tlsKeys, releasedTLSKey{asn, digest})
+		for _, keys := range []map[uint32][][]byte{root.ListMemberKeys(), root.ListRevokedMemberKeys()} {
+			for asn, digests := range keys {
+				for _, digest := range digests {
+					in.tlsKeys = append(in.tlsKeys, releasedTLSKey{asn, digest})
+				}
 			}
 		}
 	}

@@ -79,7 +79,7 @@ func (f *releasedFiles) addFile(path string, anchor *rpki.Certificate) error {
 		lastRequestedAt := cmp.Or(revocation.RequestedAt, rpki.EstimateIssueTime(revocation.IssuedUntil, time.Now()))
 		for _, requestedAt := range slices.Compact([]time.Time{cmp.Or(revocation.FirstRequestedAt, lastRequestedAt), lastRequestedAt}) {
 			f.revocations = append(f.revocations, queuedRequest{federation.Request{
-				ID: fmt.Sprint("import-", requestedAt.UnixNano()), ASN: revocation.ASN, RequestedAt: requestedAt,
+				ID: fmt.Sprint("import-", requestedAt.UnixNano()), ASN: revocation.ASN, RequestedAt: requestedAt, IsImported: true,
 			}, path})
 		}
 		f.revocations[len(f.revocations)-1].EnrolmentSKI = revocation.EnrolmentSKI
@@ -132,7 +132,8 @@ func (c releasedCertificate) convertToRequest() queuedRequest {
 	enrolment := convertCertificate(c.Certificate, time.Now())
 	issuedAt := enrolment.Keys.DecidedAt
 	return queuedRequest{federation.Request{
-		ID: fmt.Sprintf("import-%x", c.SerialNumber), ASN: ca.GetMemberASN(c.Certificate), RequestedAt: issuedAt, EnrolmentSKI: enrolment.SKI,
+		ID: fmt.Sprintf("import-%x", c.SerialNumber), ASN: ca.GetMemberASN(c.Certificate), EnrolmentSKI: enrolment.SKI,
+		RequestedAt: issuedAt, IsImported: true,
 		Certification: &federation.Certification{
 			Key: enrolment.Keys.Value[0], Validity: enrolment.Validity, Prefixes: &enrolment.Prefixes.Value, ASNs: &enrolment.ASNs.Value,
 			PrefixesAge: max(0, issuedAt.Sub(enrolment.Prefixes.DecidedAt)), ASNsAge: max(0, issuedAt.Sub(enrolment.ASNs.DecidedAt)),

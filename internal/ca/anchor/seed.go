@@ -13,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -37,8 +38,9 @@ type seedInputs struct {
 	rollovers []keyRollover
 	ledger    *ledger.State
 	// tlsKeys holds the members' TLS authorities that any host has certified.
-	tlsKeys []releasedTLSKey
-	now     time.Time
+	tlsKeys        []releasedTLSKey
+	tlsRevocations identity.MemberRevocations
+	now            time.Time
 }
 
 // buildSeed returns the state with which the federation's log starts. It keeps the serial number of each published certificate.
@@ -73,7 +75,13 @@ func buildSeed(in seedInputs) federation.State {
 		members[asn] = member
 	}
 	for _, key := range in.tlsKeys {
-		if member := members[key.ASN]; member.IsCertified() && !member.HasTLSKey(key.Digest) {
+		member := members[key.ASN]
+		switch {
+		case member.HasTLSKey(key.Digest) || member.IsTLSKeyRevoked(key.Digest):
+		case in.tlsRevocations.HasRevocation(key.ASN, key.Digest):
+			member.RevokedTLSKeys = append(member.RevokedTLSKeys, federation.RevokedTLSKey{Key: key.Digest, RevokedAt: in.now})
+			members[key.ASN] = member
+		case member.IsCertified():
 			member.TLSKeys = append(member.TLSKeys, key.Digest)
 			members[key.ASN] = member
 		}

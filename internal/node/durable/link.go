@@ -38,3 +38,12 @@ func ResolveLink(path string) (string, error) {
 	}
 	return "", fmt.Errorf("symbolic link %s: %w", path, syscall.ELOOP)
 }
+
+// RemoveTemporaryCopies is RemoveTemporaryFiles for the writes to path, which may be a symbolic link.
+func RemoveTemporaryCopies(path string) error {
+	target, err := ResolveLink(path)
+	if err != nil {
+		return err
+	}
+	return RemoveTemporaryFiles(filepath.Dir(target), filepath.Base(target))
+}

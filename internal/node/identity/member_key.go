@@ -28,12 +28,17 @@ func ComputeRequestKeyDigest(requestPEM []byte) ([]byte, error) {
 }
 
 // ListMemberKeys returns, by ASN, the digest of each recorded and unrevoked key of a member's authority.
-func (a *Authority) ListMemberKeys() map[uint32][][]byte {
+func (a *Authority) ListMemberKeys() map[uint32][][]byte { return a.listMemberKeys(false) }
+
+// ListRevokedMemberKeys is ListMemberKeys for the revoked keys.
+func (a *Authority) ListRevokedMemberKeys() map[uint32][][]byte { return a.listMemberKeys(true) }
+
+func (a *Authority) listMemberKeys(isRevoked bool) map[uint32][][]byte {
 	keys := map[uint32][][]byte{}
 	for _, issued := range a.issued {
 		asn, isMember := issued.getMemberASN()
 		isListed := slices.ContainsFunc(keys[asn], func(digest []byte) bool { return bytes.Equal(digest, issued.KeyDigest) })
-		if isMember && issued.RevokedAt.IsZero() && !isListed {
+		if isMember && issued.RevokedAt.IsZero() != isRevoked && !isListed {
 			keys[asn] = append(keys[asn], issued.KeyDigest)
 		}
 	}
@@ -67,13 +72,26 @@ func (r revocationTimes) hasKeyDigest(holder string, keyDigest []byte) bool {
 // HasMemberRevocation reports whether update, a result of MergeTrustUpdates, revokes each of keyDigests, or without any the
 // authorities of asn by their time. The CRL of a replaced root does not count, since nodes that have only its successor ignore it.
 func HasMemberRevocation(update []byte, asn uint32, keyDigests ...[]byte) bool {
+	return ParseMemberRevocations(update).HasRevocation(asn, keyDigests...)
+}
+
+// MemberRevocations is a parsed trust update, for many calls of HasRevocation. Its zero value revokes nothing.
+type MemberRevocations struct{ times revocationTimes }
+
+// ParseMemberRevocations parses the update of HasMemberRevocation.
+func ParseMemberRevocations(update []byte) MemberRevocations {
 	published, _ := parseBundle(update) // A block that does not parse revokes nothing.
 	lists := slices.DeleteFunc(published.lists, func(list *x509.RevocationList) bool {
 		return slices.ContainsFunc(published.certificates, func(succession *x509.Certificate) bool {
 			return bytes.Equal(succession.AuthorityKeyId, list.AuthorityKeyId)
 		})
 	})
-	times, holder := collectRevocationTimes(lists...), formatHost(asn)
+	return MemberRevocations{collectRevocationTimes(lists...)}
+}
+
+// HasRevocation is HasMemberRevocation.
+func (r MemberRevocations) HasRevocation(asn uint32, keyDigests ...[]byte) bool {
+	times, holder := r.times, formatHost(asn)
 	if len(keyDigests) == 0 {
 		return !times.getSubjectTime(holder).IsZero()
 	}

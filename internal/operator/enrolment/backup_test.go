@@ -1,6 +1,8 @@
 package enrolment
 
 import (
+	"encoding/json"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -50,6 +53,33 @@ func TestBackupsOfTheFirstReleaseRestore(t *testing.T) {
 	members := testutil.Must(testutil.Must(OpenFederation(t.Context(), filepath.Join(directory, "anchor"))).ListMembers(t.Context()))
 	require.Len(t, members, 1)
 	require.EqualValues(t, 64500, members[0].ASN)
+}
+
+// In each backup AS64500 has replaced its CA key, AS64502 its prefixes, AS64503 and AS64505 are revoked, and AS64504 has enrolled again.
+// members.json is the output of that release's `federation members --json`.
+func TestBackupsOfLaterReleasesRestoreWhole(t *testing.T) {
+	for _, release := range []string{"v0.2.0", "8d20c4c", "v0.3.0"} {
+		t.Run(release, func(t *testing.T) {
+			directory := t.TempDir()
+			for _, name := range []string{"anchor", "member"} {
+				configPath := filepath.Join(directory, name, "ca.toml")
+				require.NoError(t, RestoreCA(configPath, filepath.Join("testdata", release, name)))
+				require.NoError(t, ca.CheckConfig(configPath))
+				require.NoError(t, getError(identity.LoadAuthority(filepath.Dir(configPath))))
+			}
+			require.NoError(t, os.Remove(filepath.Join(directory, "anchor", "ca.toml"))) // It names replicas.
+			federation := testutil.Must(OpenFederation(t.Context(), filepath.Join(directory, "anchor")))
+			var expected []api.Member
+			require.NoError(t, json.Unmarshal(testutil.Must(os.ReadFile(filepath.Join("testdata", release, "members.json"))), &expected))
+			for index, member := range expected { // A backup lacks the file that marks a revocation as pending.
+				expected[index].Revoked, expected[index].RevocationPending = member.Revoked || member.RevocationPending, false
+			}
+			require.ElementsMatch(t, expected, testutil.Must(federation.ListMembers(t.Context())))
+			for asn, prefix := range map[uint32]string{64500: "198.51.100.0/24", 64502: "10.2.0.0/17", 64504: "10.4.0.0/17"} {
+				require.Equal(t, []netip.Prefix{netip.MustParsePrefix(prefix)}, testutil.Must(federation.GetMember(asn)).Enrolment.Prefixes.Value)
+			}
+		})
+	}
 }
 
 func TestRestoredFederationKeepsTheOldTLSRootForAMemberThatItsBackupLacks(t *testing.T) {

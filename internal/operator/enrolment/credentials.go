@@ -40,7 +40,7 @@ func updateAuthority(ctx context.Context, directory string, update func(*identit
 		return err
 	}
 	defer func() { _ = lock.Close() }()
-	if err := durable.RemoveTemporaryFiles(directory, identity.AuthorityFileName); err != nil {
+	if err := durable.RemoveTemporaryCopies(filepath.Join(directory, identity.AuthorityFileName)); err != nil {
 		return err
 	}
 	authority, err := identity.LoadAuthority(directory)
