@@ -29,7 +29,11 @@ so a kill in between revoked only TLS. The files of earlier releases are read as
 | Operators among the federation's nodes | Failed `TestRetiredTLSRootDoesNotReturnWithALaterIssue`: credentials from a leaked root blocked the retirement of that root. |
 
 So one comparison of times remains, for a request that waited while another host decided about the same member. It uses the repository's clock,
-and never a time after the present.
+and never a time after the present. A standby therefore commits nothing before it has read that clock: with a constant error of 30 minutes,
+2 of 6 starts had revoked a later enrolment. The files of earlier releases are not shifted, because a standby holds copies that other hosts wrote.
+
+Each part of a member has its own time, and the fold compares it, so a replay after a fork follows the same rule. The first model let an enrolment
+reset both lists and never replaced a TLS authority alone; it missed that a queued request undid later changes of all three.
 
 ## Before the logs start
 
