@@ -167,7 +167,7 @@ func (s *simulation) queueCommand(host *simulatedHost, asn uint32, choice int) {
 	default:
 		certified.Key, certified.TLSKey = member.Enrolment.Keys.Value[0], member.TLSKeys[0]
 		certified.Key.Serial = nil
-		if choice < 6 {
+		if choice < 9 {
 			certified.TLSKey = key.SKI[:]
 		}
 		request.Certification = certified
