@@ -3,7 +3,6 @@ package router
 import (
 	"context"
 	"log/slog"
-	"net/netip"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -70,41 +69,27 @@ func TestBusyPeerDelaysOnlyTheRevalidationOfItsOwnRoutes(t *testing.T) {
 	})
 	<-blocked
 
-	for index, prefix := range prefixes[:2] {
-		validator.invalidCount.Add(1)
-		a.revalidateForView(&revalidation{
-			current:          &validationSnapshot{origins: &view.Origins{}},
-			hasOriginChanged: func(changed netip.Prefix) bool { return changed == prefix.Netip() },
+	// A key's revalidation leaves the busy peer for later, and a change of the ROAs reaches even its routes.
+	for index := range prefixes[:2] {
+		a.revalidateForView(&revalidation{current: &validationSnapshot{origins: &view.Origins{}}})
+		_, delayed := a.delayed.splitReceivers(a.ingress.ListReceivers())
+		require.Contains(t, delayed, busy)
+		var migration *ingress.Migration
+		a.table.Update(0, func(tx *rib.Tx) {
+			validator.invalidCount.Add(1)
+			migration = a.ingress.StartMigration(tx, ingress.GenerationChange{
+				Affects: func(*ingress.Receiver, bgp.Prefix) bool { return true }, OnMigrate: func(*rib.Tx, int, uint64) {},
+			})
 		})
-		waitForValue(t, "origin-invalid routes of the idle peer", index+1, func() int { return countInvalid(idle) })
+		migration.Finish()
+		assert.Equal(t, index+1, countInvalid(idle))
+		assert.Equal(t, index+1, countInvalid(busy))
 	}
 	require.NoError(t, blocking.Err(), "the revalidation waited for the busy peer")
 	unblock()
 	a.delayed.waitUntilFinished(t.Context())
-	assert.Equal(t, 2, countInvalid(busy))
 	waitForValue(t, "delayed receivers", 0, func() int {
 		_, delayed := a.delayed.splitReceivers(a.ingress.ListReceivers())
 		return len(delayed)
-	})
-}
-
-func TestRoutesWithOneOriginAreRevalidatedInOneStep(t *testing.T) {
-	t.Parallel()
-	a := &viewApplier{table: rib.NewTable()}
-	t.Cleanup(a.table.Close)
-	a.ingress = ingress.NewPipeline(ingress.Options{
-		Table: a.table, ASN: routerASN, RevalidationTimeout: time.Minute,
-		GetValidator: func() ingress.Validator { return &originValidator{} }, BeforeCommit: func(*rib.Tx) {},
-	})
-	receiver := addReceiverWithRoutes(t, a, "customer", makePrefix(0))
-	work := &revalidation{current: &validationSnapshot{origins: &view.Origins{}}, hasOriginChanged: func(netip.Prefix) bool { return true }}
-	a.table.Read(func(tx *rib.ReadTx) {
-		index, _ := tx.FindPrefix(makePrefix(0), 0)
-		usable := tx.GetLatest(receiver.Source(), index)
-		rejected := usable
-		rejected.State = model.RouteFiltered
-		for _, step := range work.listSteps(nil) {
-			require.Equal(t, step.Matches(tx, index, usable), step.Matches(tx, index, rejected))
-		}
 	})
 }

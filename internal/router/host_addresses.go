@@ -137,7 +137,5 @@ func (p *peer) applyAddresses(addresses hostAddresses) {
 		}
 	}
 	addresses.updateSession(described, p.router.config.RouterID)
-	importPolicy, exportPolicy := p.bindPolicy()
-	p.receiver.SetImport(importPolicy, p.settings.MaxPrefixes)
-	current.sender.SetExport(exportPolicy)
+	p.applyPolicies()
 }

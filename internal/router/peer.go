@@ -47,6 +47,8 @@ type peer struct {
 
 	// sessions is replaced in the transaction that adds or removes a sender, so a transaction sees no freed one.
 	sessions atomic.Pointer[sessionHistory]
+	// isRemoved leaves the withdrawal of the routes to the reload that removes the peer.
+	isRemoved atomic.Bool
 	// refusedUntil is a value of clock.Now.
 	refusedUntil atomic.Int64
 }
@@ -178,22 +180,40 @@ func (p *peer) scheduleRefresh() {
 	}
 }
 
-// setSettings applies reloaded settings to the peer's stored and advertised routes.
-func (p *peer) setSettings(settings *PeerConfig) {
+// applyPeerState applies a drain or its end to the peer's stored and advertised routes, and lifts a refusal after max_prefixes.
+func (p *peer) applyPeerState() {
 	p.policyMutex.Lock()
 	defer p.policyMutex.Unlock()
+	p.refusedUntil.Store(0)
+	p.applyPolicies()
+	p.enforceSettings(p.settings)
+}
+
+// applyPolicies is called with policyMutex held.
+func (p *peer) applyPolicies() {
+	importPolicy, exportPolicy := p.bindPolicy()
+	p.receiver.SetImport(importPolicy, p.settings.MaxPrefixes)
+	if current := p.getLink(); current != nil {
+		current.sender.SetExport(exportPolicy)
+	}
+}
+
+// storeSettings is called with policyMutex held.
+func (p *peer) storeSettings(settings *PeerConfig) {
 	p.settings = settings
 	p.fallback.requiresBGPsec.Store(settings.RequireBGPsec)
 	p.refusedUntil.Store(0)
-	importPolicy, exportPolicy := p.bindPolicy()
-	p.receiver.SetImport(importPolicy, settings.MaxPrefixes)
+}
+
+// enforceSettings closes a session that max_prefixes or require_bgpsec forbids.
+func (p *peer) enforceSettings(settings *PeerConfig) {
 	if current := p.getLink(); current != nil {
 		p.receiver.EnforcePrefixLimit(current.session)
-		current.sender.SetExport(exportPolicy)
 		if err := settings.checkBGPsecRequirement(current.session); err != nil {
 			current.session.Close(err)
 		}
 	}
+	notify.Send(p.router.signals.report)
 }
 
 // bindPolicy is called with policyMutex held.
@@ -259,7 +279,9 @@ func (p *peer) endSession(ended *link) {
 	// A stopping router keeps its routes: withdrawing them would tell its other peers to drop theirs.
 	if !isStopping {
 		ended.moveTrafficToBackups()
-		p.receiver.EndSession()
+		if !p.isRemoved.Load() {
+			p.receiver.EndSession()
+		}
 	}
 	close(ended.ended)
 	notify.Send(r.signals.session)

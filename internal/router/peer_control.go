@@ -223,8 +223,7 @@ func (p *peer) applyCommand(command api.PeerCommand) error {
 	if state.IsShutDown {
 		return connector.Shutdown(state.Message)
 	}
-	// This applies or ends a drain, and lifts a refusal after max_prefixes. configMutex keeps p.settings stable.
-	p.setSettings(p.settings)
+	p.applyPeerState()
 	connector.Enable()
 	return nil
 }

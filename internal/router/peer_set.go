@@ -52,15 +52,20 @@ func (s *peerSet) isStopping() bool { return s.stopping.Load() }
 
 func (s *peerSet) addPeers(added []*peer) { s.current.Store(new(slices.Concat(s.listPeers(), added))) }
 
-// removePeers ends the peers' sessions and withdraws their routes. It closes them concurrently, because a hung one takes a timeout.
-func (s *peerSet) removePeers(peers []*peer) {
+// closePeers ends the sessions of peers, but keeps their routes. It closes them concurrently, because a hung one takes a timeout.
+func closePeers(peers []*peer) {
 	var group sync.WaitGroup
 	for _, removed := range peers {
+		removed.isRemoved.Store(true)
 		if connector := removed.connector.Load(); connector != nil {
 			group.Go(connector.Close)
 		}
 	}
 	group.Wait()
+}
+
+// removePeers follows closePeers.
+func (s *peerSet) removePeers(peers []*peer) {
 	for _, removed := range peers {
 		removed.receiver.Remove()
 		s.current.Store(new(slices.DeleteFunc(slices.Clone(s.listPeers()), func(p *peer) bool { return p == removed })))

@@ -2,17 +2,24 @@ package router
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
+	"net/http"
+	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
-	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/signer"
 	"pathseal.example/pathseal/internal/router/transition"
 )
+
+// sourceLoadTimeout is how long a reload waits for the ROAs of the sources that it adds.
+const sourceLoadTimeout = 20 * time.Second
 
 // loadedConfig is a configuration with the files that it names, parsed completely before anything is applied.
 type loadedConfig struct {
@@ -96,6 +103,12 @@ func (r *router) reloadConfig() error {
 	if setting := r.config.findRestartSetting(next.Config); setting != "" {
 		return config.InputErrorf("%s: changing %s requires a restart", r.configPath, setting)
 	}
+	ctx, cancel := context.WithTimeoutCause(r.lifetime, sourceLoadTimeout, fmt.Errorf("no complete answer within %v", sourceLoadTimeout))
+	defer cancel()
+	defer r.viewClient.DropLoadedSources()
+	if err := r.viewClient.LoadSources(ctx, next.Caches, next.ROASources...); err != nil {
+		return httpapi.Errorf(http.StatusFailedDependency, "%s: %v", r.configPath, err)
+	}
 	r.configMutex.Lock()
 	defer r.configMutex.Unlock()
 	if r.peers.isStopping() {
@@ -133,30 +146,28 @@ func (r *router) applyConfig(next *loadedConfig) error {
 	if err := r.peerStates.followRenames(next.Peers); err != nil {
 		r.logger.Warn("cannot store the names and addresses of drained and shut-down peers", "error", err)
 	}
-	defer r.pauseChangedExports(previous, next)()
-	r.viewClient.SetCaches(next.Caches, next.ROASources...)
-	r.table.SetPreferSignedAfterLength(next.PreferSigned == PreferSignedAfterPathLength)
-	r.applyPeers(next.Peers)
-	importerPolicy, _ := next.GetImporterPolicy().Bind(policy.Session{})
-	r.importer.SetImport(importerPolicy, 0)
-	err := r.applyOriginations(diffOriginations(previous.originations, next.originations), transition.CausePolicy)
-	return errors.Join(err, r.peers.connectPeers())
+	return errors.Join(r.applyRouting(previous, next), r.peers.connectPeers())
 }
 
-func (r *router) applyPeers(configured []PeerConfig) {
+// applyRouting replaces the peers, policies, originations and ROA sources.
+func (r *router) applyRouting(previous, next *loadedConfig) error {
+	configured := next.Peers
 	added := map[SessionConfig]*PeerConfig{}
 	for index := range configured {
 		added[configured[index].SessionConfig] = &configured[index]
 	}
+	kept := map[*peer]*PeerConfig{}
 	var removed []*peer
 	for _, p := range r.peers.listPeers() {
 		if settings := added[p.config]; settings != nil {
-			p.setSettings(settings)
+			kept[p] = settings
 			delete(added, p.config)
 		} else {
 			removed = append(removed, p)
 		}
 	}
+	closePeers(removed)
+	err := r.switchGeneration(previous, next, kept, removed)
 	r.peers.removePeers(removed)
 	var created []*peer
 	r.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
@@ -167,4 +178,5 @@ func (r *router) applyPeers(configured []PeerConfig) {
 		}
 	})
 	r.peers.addPeers(created)
+	return err
 }

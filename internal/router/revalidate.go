@@ -3,11 +3,9 @@ package router
 import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/ingress"
-	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
 	"pathseal.example/pathseal/internal/router/view"
-	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 // revalidateForView re-evaluates the stored routes whose state the switch to work.current can change,
@@ -20,7 +18,7 @@ func (a *viewApplier) revalidateForView(work *revalidation) {
 
 func (a *viewApplier) delayRevalidation(receivers []*ingress.Receiver, work *revalidation) {
 	for _, receiver := range receivers {
-		if a.delayed.addRevalidation(receiver, *work) {
+		if a.delayed.addRevalidation(receiver, revalidation{current: work.current, added: work.added, removed: work.removed}) {
 			go a.runDelayedRevalidations(receiver)
 		}
 	}
@@ -39,23 +37,6 @@ func (w *revalidation) listSteps(receivers []*ingress.Receiver) (steps []ingress
 			return route.State == model.RoutePending && w.current.ProvesKeyMissing(model.KeyID{}, tx.GetArrivalTime(route))
 		},
 	})
-	if w.hasOriginChanged != nil {
-		// The routes that the new ROAs contradict go last, so that their replacements are usable by then.
-		for _, matchesInvalid := range []bool{false, true} {
-			var attributes policy.Attributes
-			steps = append(steps, ingress.RevalidationStep{
-				Cause: transition.CauseOrigin, GetScope: func(*rib.ReadTx) rib.Scope { return rib.WholeTable() },
-				Matches: func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
-					prefix := tx.GetPrefix(index).Netip()
-					if !w.hasOriginChanged(prefix) {
-						return false
-					}
-					tx.LoadReceived(route.Path, &attributes)
-					return (w.current.origins.Validate(prefix, attributes.GetOriginASN(w.ownASN)) == roa.Invalid) == matchesInvalid
-				},
-			})
-		}
-	}
 	return steps
 }
 

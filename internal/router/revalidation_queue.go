@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"net/netip"
 	"slices"
 	"sync"
 
@@ -15,11 +14,10 @@ import (
 // batches, so it runs beside the withdrawal of keys, which must wait for no peer.
 type revalidation struct {
 	current        *validationSnapshot
-	ownASN         uint32
 	added, removed []model.KeyID
-	// hasOriginChanged is nil if the ROAs are the same.
-	hasOriginChanged func(netip.Prefix) bool
-	finished         chan struct{}
+	// migrations has a channel for each change of the ROAs, which is closed once the table and the exports reflect it.
+	migrations []<-chan struct{}
+	finished   chan struct{}
 }
 
 // revalidationQueue merges the revalidations that have not started.
@@ -27,7 +25,7 @@ type revalidationQueue struct {
 	changed chan struct{}
 	mutex   sync.Mutex
 	next    *revalidation
-	// lastFinished belongs to the goroutine that calls addRevalidation and waitUntilFinished.
+	// lastFinished belongs to the caller of addRevalidation and waitUntilFinished, whose calls must not overlap.
 	lastFinished chan struct{}
 }
 
@@ -37,11 +35,7 @@ func (q *revalidationQueue) addRevalidation(work *revalidation) {
 	if earlier := q.next; earlier != nil {
 		work.added = sortedset.New(slices.Concat(earlier.added, work.added), model.KeyID.Compare)
 		work.removed = sortedset.New(slices.Concat(earlier.removed, work.removed), model.KeyID.Compare)
-		if work.hasOriginChanged == nil {
-			work.hasOriginChanged = earlier.hasOriginChanged
-		} else if earlier.hasOriginChanged != nil {
-			work.hasOriginChanged = func(netip.Prefix) bool { return true }
-		}
+		work.migrations = slices.Concat(earlier.migrations, work.migrations)
 	}
 	work.finished = make(chan struct{})
 	q.next, q.lastFinished = work, work.finished
@@ -78,7 +72,9 @@ func (a *viewApplier) runRevalidations(ctx context.Context) {
 			continue
 		}
 		a.revalidateForView(work)
-		a.revalidatedOrigins.Store(work.current.origins)
+		for _, finished := range work.migrations {
+			<-finished
+		}
 		close(work.finished)
 		if next := work.current.view; next != reported.view {
 			a.onApplied(next)

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,13 +11,13 @@ import (
 func TestRevalidationsThatWaitForAPeerAreMerged(t *testing.T) {
 	var queue revalidationQueue
 	first, second := []model.KeyID{{ASN: 1}}, []model.KeyID{{ASN: 2}}
-	queue.addRevalidation(&revalidation{added: first, hasOriginChanged: func(netip.Prefix) bool { return true }})
+	queue.addRevalidation(&revalidation{added: first, migrations: []<-chan struct{}{nil}})
 	queue.addRevalidation(&revalidation{added: second, removed: first})
-	queue.addRevalidation(&revalidation{hasOriginChanged: func(netip.Prefix) bool { return false }})
+	queue.addRevalidation(&revalidation{migrations: []<-chan struct{}{nil}})
 
 	merged := queue.takeRevalidation()
 	assert.Equal(t, []model.KeyID{first[0], second[0]}, merged.added)
 	assert.Equal(t, first, merged.removed)
-	assert.True(t, merged.hasOriginChanged(netip.Prefix{}))
+	assert.Len(t, merged.migrations, 2)
 	assert.Nil(t, queue.takeRevalidation())
 }

@@ -4,8 +4,8 @@
 // Locks are taken in this order:
 //
 //  1. router.configMutex
-//  2. peer.policyMutex
-//  3. the mutex of an ingress.Receiver
+//  2. peer.policyMutex, of which only the holder of configMutex takes several, and then viewApplier.switchMutex
+//  3. the mutex of an ingress.Receiver, and then that of a migration's chunk
 //  4. the table's lock, through a transaction
 //  5. the mutex of the signingController
 //  6. the mutex of an egress.Sender, of the signer's state, or of the recorder's queue
@@ -85,6 +85,9 @@ type router struct {
 	endOfRIBGates endOfRIBGates
 	signals       signals
 
+	// lifetime ends when the router starts to stop.
+	lifetime context.Context
+
 	// configMutex serializes reloads and peer commands, and guards loaded.
 	configMutex sync.Mutex
 	loaded      *loadedConfig
@@ -105,6 +108,9 @@ func Run(ctx context.Context, configPath string) error {
 	background.LimitGarbage()
 	r := newRouter(process, loaded.Config, configPath)
 	defer r.close()
+	lifetime, endLifetime := context.WithCancel(ctx)
+	defer endLifetime()
+	r.lifetime = lifetime
 	if err := r.openFiles(); err != nil {
 		return err
 	}
@@ -117,6 +123,11 @@ func Run(ctx context.Context, configPath string) error {
 	process.SetReloadHook(r.reloadConfig)
 	tasks := []func(context.Context) error{r.runSpeaker, r.views.followViews, r.monitorView, r.followKernel, r.monitorRouting,
 		r.saveIdlePeers}
+	tasks = append(tasks, func(ctx context.Context) error {
+		context.AfterFunc(ctx, endLifetime)
+		<-lifetime.Done()
+		return nil
+	})
 	if loaded.BGPsec {
 		tasks = append(tasks, r.sendReports, r.answerProbes, r.runFallback, r.refreshStalledPeers)
 	}
@@ -154,7 +165,6 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 			Table: r.table, ASN: config.ASN, MaxResignDelay: r.cycle.EmergencyStallTimeout() / 2,
 			ExternalRouteTime: r.cycle.ExternalRouteTime(), ReplacementTimeout: r.cycle.ReplacementTimeout(),
 			EndOfRIBSent: r.signals.session, KeyDrained: r.signals.drain,
-			GetOrigins: func() *view.Origins { return r.views.getSnapshot().origins },
 		})
 		tx.WatchDrainedKeys(r.signals.drain)
 		r.local = tx.AddSource("", false)

@@ -24,7 +24,6 @@ func (r *router) runSpeaker(ctx context.Context) error {
 	}
 	deadline := startedAt.Add(r.computeViewWait())
 	endViewWait := sync.OnceFunc(func() {
-		r.egress.UpdateOrigins()
 		notify.Send(r.signals.monitor)
 		close(r.viewWaitEnded)
 	})

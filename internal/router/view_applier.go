@@ -39,9 +39,8 @@ type viewApplier struct {
 	delayed                   delayedRevalidations
 	// isRecordedFresh is what the transition log last said of the view.
 	isRecordedFresh atomic.Bool
-	// revalidatedOrigins is what the table and the exports reflect, apart from the routes of delayed receivers.
-	revalidatedOrigins atomic.Pointer[view.Origins]
-	hasStopped         atomic.Bool
+	// switchMutex is held from a read of the client's state to the switch to it.
+	switchMutex sync.Mutex
 }
 
 func (a *viewApplier) initialize() {
@@ -49,7 +48,6 @@ func (a *viewApplier) initialize() {
 	a.delayed.queues = map[*ingress.Receiver]*revalidationQueue{}
 	a.snapshot.Store(&validationSnapshot{cycle: a.cycle, origins: a.client.GetOrigins()})
 	a.appliedSnapshot.Store(a.getSnapshot())
-	a.revalidatedOrigins.Store(a.getSnapshot().origins)
 }
 
 // getSnapshot returns what new routes are validated against. That does not change during a transaction of the caller.
@@ -59,7 +57,6 @@ func (a *viewApplier) getSnapshot() *validationSnapshot { return a.snapshot.Load
 func (a *viewApplier) getAppliedSnapshot() *validationSnapshot { return a.appliedSnapshot.Load() }
 
 func (a *viewApplier) followViews(ctx context.Context) error {
-	defer a.hasStopped.Store(true)
 	var client sync.WaitGroup
 	defer client.Wait()
 	client.Go(func() { a.client.Run(ctx) })
@@ -71,26 +68,39 @@ func (a *viewApplier) followViews(ctx context.Context) error {
 		case <-a.client.Changed():
 		case <-time.After(a.getSnapshot().computeRetirementDelay(clock.Now())):
 		}
-		next, origins := a.client.GetState()
-		if current := a.getSnapshot(); next != current.view || origins != current.origins || current.computeRetirementDelay(clock.Now()) <= 0 {
-			a.applyView(ctx, next, origins)
-		}
+		a.switchMutex.Lock()
+		a.applyClientState(ctx)
+		a.switchMutex.Unlock()
 	}
 }
 
-// waitForOrigins returns once the table and the exports reflect the client's ROAs, or at deadline.
-// An added source that does not answer, or a busy peer, delays it by at most a refresh timeout.
-func (a *viewApplier) waitForOrigins(deadline time.Time) {
-	const pollInterval = 5 * time.Millisecond
-	ctx, cancel := context.WithTimeout(context.Background(), min(time.Until(deadline), a.cycle.RefreshTimeout()))
-	defer cancel()
-	for !a.hasStopped.Load() && clock.Sleep(ctx, pollInterval) {
-		origins := a.client.GetOrigins()
-		if origins == a.revalidatedOrigins.Load() && !origins.AwaitsAddedSource {
-			a.delayed.waitUntilFinished(ctx)
-			return
-		}
+func (a *viewApplier) applyClientState(ctx context.Context) {
+	next, origins := a.client.GetState()
+	if current := a.getSnapshot(); next != current.view || origins != current.origins || current.computeRetirementDelay(clock.Now()) <= 0 {
+		a.applyView(ctx, next, origins)
 	}
+}
+
+// switchSources replaces the caches and ROA sources, and switches to their ROAs in the transaction in which it calls switchPolicies.
+// It leaves the keys to followViews. The caller must finish the migration, which is nil if the ROAs are the same.
+func (a *viewApplier) switchSources(
+	caches []view.CacheConfig, roaSources []view.ROASourceConfig, switchPolicies func(*rib.Tx),
+) (migration *ingress.Migration) {
+	a.switchMutex.Lock()
+	defer a.switchMutex.Unlock()
+	a.client.SetCaches(caches, roaSources...)
+	previous := a.getSnapshot()
+	current := *previous
+	current.origins = a.client.GetOrigins()
+	a.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+		a.snapshot.Store(&current)
+		switchPolicies(tx)
+		migration = a.startOriginMigration(tx, previous.origins, current.origins)
+	})
+	a.appliedSnapshot.Store(&current)
+	notify.Send(a.signals.monitor)
+	notify.Send(a.signals.session)
+	return migration
 }
 
 // applyView switches to the next view. A revocation must not overtake replacement
@@ -125,13 +135,21 @@ func (a *viewApplier) waitForReceivedInput(ctx context.Context) {
 // switchSnapshot queues the revalidation of the routes that the switch affects. From the switch on no route is
 // accepted under a removed key; the stored ones are invalidated in the transactions that follow.
 func (a *viewApplier) switchSnapshot(current *validationSnapshot, changes keyChanges) {
-	work := &revalidation{current: current, ownASN: a.signing.asn, added: changes.added, removed: changes.removed}
+	work := &revalidation{current: current, added: changes.added, removed: changes.removed}
 	previous := a.getSnapshot()
 	leftView := slices.Concat(slices.DeleteFunc(slices.Clone(changes.removed), previous.isRetired), changes.retired)
 	logKeyChange := func() {}
 	a.ingress.WithdrawKeys(changes.removed, func(tx *rib.Tx) {
 		a.recordStaleness(tx)
 		a.snapshot.Store(current)
+		if migration := a.startOriginMigration(tx, previous.origins, current.origins); migration != nil {
+			finished := make(chan struct{})
+			work.migrations = append(work.migrations, finished)
+			go func() {
+				migration.Finish()
+				close(finished)
+			}()
+		}
 		// A removed key keeps its label until its routes are invalid.
 		tx.SetRetiredKeys(joinRetiredKeys(previous, current))
 		isFresh := current.getFreshTime() > 0
@@ -163,8 +181,6 @@ func (a *viewApplier) switchSnapshot(current *validationSnapshot, changes keyCha
 			a.egress.ForgetKeys(tx, slices.Concat(absent, changes.retired))
 		})
 	}
-	a.egress.UpdateOrigins()
-	work.hasOriginChanged = previous.origins.NewChangeMatcher(current.origins)
 	a.revalidations.addRevalidation(work)
 	notify.Send(a.signals.session)
 }

@@ -31,7 +31,7 @@ func (d *defaultRoutes) setExport(previous, current *policy.Export) {
 
 // advanceDefaultWithdrawal makes the withdrawal pending once the changes of the reload that requires it are dequeued.
 func (s *Sender) advanceDefaultWithdrawal() {
-	if s.defaults.isEnding && !s.defaults.isMarked && s.queue.uncompared.Len() == 0 && !s.isPaused() {
+	if s.defaults.isEnding && !s.defaults.isMarked && s.queue.uncompared.Len() == 0 && s.queue.held.Len() == 0 {
 		s.copyLoggedChanges(math.MaxInt, math.MaxInt)
 		s.queue.markDefaultReplacements()
 		s.defaults.isMarked = true

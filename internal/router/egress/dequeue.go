@@ -97,7 +97,7 @@ func (s *Sender) dequeueBulk(tx *rib.ReadTx) *batch {
 
 // dequeueBatch returns nil if the lane has no prefix that can be sent now.
 func (s *Sender) dequeueBatch(tx *rib.ReadTx, selected lane) *batch {
-	if s.queue.countLane(selected) == 0 || s.isDefaultPending() || s.isPaused() {
+	if s.queue.countLane(selected) == 0 || s.isDefaultPending() {
 		return nil
 	}
 	pools := &bulkPools

@@ -9,7 +9,7 @@ import (
 )
 
 func TestScheduledDrainAwaitsReceivedResignsUntilTheirDequeue(t *testing.T) {
-	sender := &Sender{queue: outputQueue{advertised: &rib.Set{}, unwritten: &rib.Set{}}}
+	sender := &Sender{queue: outputQueue{advertised: &rib.Set{}, unwritten: &rib.Set{}, held: &rib.Set{}}}
 	word := setWord{0, 1}
 	sender.queue.advertised.AddWord(word.index, word.mask)
 	sender.queue.addReceivedResigns(word)

@@ -9,6 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
+	"pathseal.example/pathseal/internal/router/view"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -18,71 +19,59 @@ func (s *Sender) GetExport() *policy.Export { return s.export.Load() }
 // SetExport applies a policy to the advertised and future routes. It returns once the routes for which the result
 // differs are queued. Calls must not overlap.
 func (s *Sender) SetExport(export *policy.Export) {
-	comparison := exportComparison{pipeline: s.pipeline, exports: [2]*policy.Export{s.GetExport(), export}}
+	if s.GetExport().Equal(export) {
+		return
+	}
+	compareExports := func() {}
+	s.table.Update(transition.CausePolicy, func(tx *rib.Tx) { compareExports = s.SwitchExport(tx, export) })
+	compareExports()
+}
+
+// SwitchExport is the first half of SetExport, and compareExports, which is called outside transactions, the second.
+// If tx also switches the ROAs, SwitchOrigins must follow it.
+func (s *Sender) SwitchExport(tx *rib.Tx, export *policy.Export) (compareExports func()) {
+	comparison := &exportComparison{pipeline: s.pipeline, exports: [2]*policy.Export{s.GetExport(), export}, origins: s.pipeline.origins}
 	if comparison.exports[0].Equal(export) {
-		return
+		return func() {}
 	}
-	s.pipeline.comparisonMutex.RLock()
-	defer s.pipeline.comparisonMutex.RUnlock()
-	var limit rib.Index
-	s.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
-		tx.Notify(s.signal)
-		if slices.Contains(s.pipeline.senders, s) {
-			s.selectOriginSets(export)
-		}
-		s.export.Store(export)
-		s.defaults.setExport(comparison.exports[0], export)
-		limit = tx.GetIndexLimit()
-		s.queue.beginComparison(limit)
-	})
-	s.queueDiffering(limit, comparison.findDiffering)
+	tx.Notify(s.signal)
+	if slices.Contains(s.pipeline.senders, s) {
+		s.selectOriginSets(export)
+	}
+	s.export.Store(export)
+	s.defaults.setExport(comparison.exports[0], export)
+	limit := tx.GetIndexLimit()
+	s.queue.beginComparison(limit)
+	return func() { s.queueDiffering(limit, comparison.findDiffering) }
 }
 
-// SetPausedSources makes the current and future senders of the peers with sources queue their routes
-// without sending them, and resumes all others.
-func (p *Pipeline) SetPausedSources(sources map[*rib.Source]bool) {
-	p.options.Table.Update(transition.CausePolicy, func(tx *rib.Tx) {
-		p.pausedSources = sources
-		for _, sender := range p.senders {
-			tx.Notify(sender.signal)
-		}
-	})
-}
-
-func (s *Sender) isPaused() bool { return s.pipeline.pausedSources[s.source] }
-
-// UpdateOrigins applies Options.GetOrigins to export policies that use the origin state. It returns once the routes whose state may
-// differ are queued. Until then such a policy's routes are sent whole, because a re-sign cannot carry a changed result.
-func (p *Pipeline) UpdateOrigins() {
-	p.comparisonMutex.Lock()
-	defer p.comparisonMutex.Unlock()
-	previous, origins := p.origins, p.options.GetOrigins()
-	if origins == previous {
-		return
-	}
-	var limit rib.Index
-	var senders []*Sender
-	p.options.Table.Update(transition.CauseOrigin, func(tx *rib.Tx) {
-		p.origins = origins
-		limit = tx.GetIndexLimit()
-		for _, sender := range p.senders {
-			if sender.GetExport().UsesOriginState() {
-				sender.queue.beginComparison(limit)
-				senders = append(senders, sender)
+// SwitchOrigins gives origins to the export policies. The caller holds every prefix in tx, and passes each to queueChanged
+// before its release. isChanged must be true for at least the prefixes whose origin state can differ.
+func (p *Pipeline) SwitchOrigins(
+	_ *rib.Tx, origins *view.Origins, isChanged func(bgp.Prefix) bool,
+) (queueChanged func(tx *rib.Tx, wordIndex int, mask uint64)) {
+	p.origins = origins
+	senders := slices.DeleteFunc(slices.Clone(p.senders), func(s *Sender) bool { return !s.GetExport().UsesOriginState() })
+	return func(tx *rib.Tx, wordIndex int, mask uint64) {
+		changed := setWord{index: wordIndex}
+		for ; mask != 0 && len(senders) > 0; mask &= mask - 1 {
+			if index := rib.GetFirstIndex(wordIndex, mask); tx.GetBest(index).IsBest && isChanged(tx.GetPrefix(index)) {
+				changed.mask |= mask & -mask
 			}
 		}
-	})
-	if len(senders) == 0 {
-		return
+		for _, sender := range senders {
+			sender.queue.addChanges(laneBulk, changed)
+		}
 	}
-	changed := &rib.Set{}
-	if isChanged := previous.NewChangeMatcher(origins); isChanged != nil {
-		changed = p.findPrefixes(rib.WholeTable(), func(tx *rib.ReadTx, index rib.Index, _ rib.Route) bool {
-			return isChanged(tx.GetPrefix(index).Netip())
-		})
-	}
-	for _, sender := range senders {
-		sender.queueDiffering(limit, func(_ *rib.ReadTx, word setWord) uint64 { return changed.GetWord(word.index) })
+}
+
+// wakeSenders follows a release of held prefixes, for which senders may have waited.
+func (p *Pipeline) wakeSenders(tx *rib.Tx) {
+	for _, sender := range p.senders {
+		sender.isBulkBlocked = false
+		if sender.isStarted && (sender.defaults.isEnding || sender.hasWriterWork()) {
+			tx.Notify(sender.signal)
+		}
 	}
 }
 
@@ -102,6 +91,8 @@ func (s *Sender) queueDiffering(limit rib.Index, findDiffering func(*rib.ReadTx,
 type exportComparison struct {
 	pipeline *Pipeline
 	exports  [2]*policy.Export
+	// origins are those of the previous policy. SwitchOrigins queues the prefixes for which later ones differ.
+	origins *view.Origins
 
 	// The remaining fields describe the route that was compared last.
 	path       rib.PathID
@@ -137,7 +128,7 @@ func (c *exportComparison) compareRoute(tx *rib.ReadTx, path rib.PathID, state m
 	}
 	originState := roa.NotFound
 	if c.exports[0].UsesOriginState() || c.exports[1].UsesOriginState() {
-		originState = c.pipeline.origins.Validate(prefix.Netip(), c.attributes.GetOriginASN(c.pipeline.options.ASN))
+		originState = c.origins.Validate(prefix.Netip(), c.attributes.GetOriginASN(c.pipeline.options.ASN))
 	}
 	var decisions [2]policy.Decision
 	for side, export := range c.exports {

@@ -57,7 +57,9 @@ type outputQueue struct {
 	// advertised holds the prefixes whose last dequeued message announced a route.
 	// unwritten holds those that are dequeued but not written.
 	advertised, unwritten *rib.Set
-	lanes                 [laneCount]rib.Set
+	// held is the table's set of the prefixes that must not be dequeued.
+	held  *rib.Set
+	lanes [laneCount]rib.Set
 	// postponed holds the re-signs that have left laneResigns to wait for another rollover.
 	postponed rib.Set
 	// These qualify the next dequeue of a prefix; see dequeuedWord.
@@ -263,7 +265,9 @@ func (q *outputQueue) selectBulkLane(order resignOrder) lane {
 // The caller dequeues or postpones them unless its batch ends, and then calls restoreBlocked.
 func (q *outputQueue) findNext(selected lane, limit int) (word setWord) {
 	for queue := &q.lanes[selected]; word.mask == 0 && queue.Len() > 0; {
-		word.index, word.mask = queue.FindNextWord(limit)
+		if word.index, word.mask = queue.FindNextWordExcept(limit, q.held); word.mask == 0 {
+			break
+		}
 		if unwritten := word.mask & q.unwritten.GetWord(word.index); unwritten != 0 {
 			q.blocked = append(q.blocked, setWord{word.index, queue.RemoveWord(word.index, unwritten)})
 			word.mask &^= unwritten
@@ -274,7 +278,7 @@ func (q *outputQueue) findNext(selected lane, limit int) (word setWord) {
 
 // findSendable returns the prefixes of word that are in a lane and may be dequeued.
 func (q *outputQueue) findSendable(selected lane, word setWord) uint64 {
-	return word.mask & q.lanes[selected].GetWord(word.index) &^ q.unwritten.GetWord(word.index)
+	return word.mask & q.lanes[selected].GetWord(word.index) &^ q.unwritten.GetWord(word.index) &^ q.held.GetWord(word.index)
 }
 
 func (q *outputQueue) restoreBlocked(selected lane) {

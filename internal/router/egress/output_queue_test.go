@@ -203,7 +203,8 @@ func (m *queueModel) runStep() {
 func TestOutputQueueMatchesModel(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m := &queueModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), queue: outputQueue{advertised: &rib.Set{}, unwritten: &rib.Set{}}}
+			queue := outputQueue{advertised: &rib.Set{}, unwritten: &rib.Set{}, held: &rib.Set{}}
+			m := &queueModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), queue: queue}
 			for range 2000 {
 				m.runStep()
 				m.checkCounts()
@@ -229,7 +230,7 @@ func TestOutputQueueMatchesModel(t *testing.T) {
 }
 
 func TestBulkLaneOrder(t *testing.T) {
-	queue := outputQueue{advertised: &rib.Set{}, unwritten: &rib.Set{}}
+	queue := outputQueue{advertised: &rib.Set{}, unwritten: &rib.Set{}, held: &rib.Set{}}
 	queue.advertised.AddBelow(10)
 	queue.resignAdvertised(laneResigns)
 	require.Equal(t, laneResigns, queue.selectBulkLane(resignOrder{}))

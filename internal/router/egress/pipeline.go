@@ -8,7 +8,6 @@ import (
 	"math/bits"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,8 +39,6 @@ type Options struct {
 	ExternalRouteTime, ReplacementTimeout time.Duration
 	// MaxResignDelay is the longest time for which re-signs yield to an emergency, or wait for other rollovers on their path.
 	MaxResignDelay time.Duration
-	// GetOrigins returns the current ROAs.
-	GetOrigins func() *view.Origins
 	// EndOfRIBSent is signalled when a sender has sent its first table, and KeyDrained when it has
 	// replaced its last advertisement under an earlier signing key.
 	EndOfRIBSent, KeyDrained chan<- struct{}
@@ -53,17 +50,13 @@ type Pipeline struct {
 	// encoderTokens bounds the unsigned bulk batches between dequeue and encoding, and with them memory and lock contention.
 	encoderTokens  chan struct{}
 	signatureCount atomic.Uint64
-	// pausedSources is the argument of SetPausedSources. It is written in a rib.Tx.
-	pausedSources map[*rib.Source]bool
-	// comparisonMutex keeps UpdateOrigins from overlapping a Sender.SetExport: each assumes that the other's input is constant.
-	comparisonMutex sync.RWMutex
 
 	// The table's lock guards the remaining fields.
 	// hintSenders are the senders that add hints to their re-signs.
 	senders, hintSenders []*Sender
 	hints                *hintStore
 	key                  *SigningKey
-	// origins is what export policies read. It changes only in UpdateOrigins.
+	// origins is what export policies read. It changes only in SwitchOrigins.
 	origins *view.Origins
 	// maxSetSize is that of SetMaxSetSize. originSets has one element for each export filter of a sender that uses it.
 	maxSetSize int
@@ -85,6 +78,7 @@ func NewPipeline(tx *rib.Tx, options Options) *Pipeline {
 	p := &Pipeline{options: options, encoderTokens: make(chan struct{}, min((runtime.GOMAXPROCS(0)+1)/2, maxEncoderCount))}
 	p.origins = &view.Origins{}
 	tx.Subscribe(p.queueChanges)
+	tx.SubscribeToReleases(p.wakeSenders)
 	return p
 }
 

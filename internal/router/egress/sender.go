@@ -48,7 +48,7 @@ type Sender struct {
 	// awaitedSets are the sets of queue for which a drain gate waits.
 	awaitedSets                                 []*rib.Set
 	isStarted, isTableComplete, hasSentEndOfRIB bool
-	// isBulkBlocked means that the last bulk dequeue found only unwritten prefixes.
+	// isBulkBlocked means that the last bulk dequeue found only unwritten or held prefixes.
 	isBulkBlocked bool
 	sentKeys      rib.KeySet
 	// withheldKeys are those of SetWithheldKeys.
@@ -70,7 +70,7 @@ type Sender struct {
 func (p *Pipeline) AddSender(tx *rib.Tx, session *bgp.Session, source *rib.Source, export *policy.Export) *Sender {
 	s := &Sender{
 		pipeline: p, table: p.options.Table, session: session, source: source, peerASN: export.ASN, signal: make(chan struct{}, 1),
-		queue: outputQueue{advertised: tx.NewSet(), unwritten: tx.NewSet()}, sentKeys: rib.KeySet{},
+		queue: outputQueue{advertised: tx.NewSet(), unwritten: tx.NewSet(), held: tx.GetHeld()}, sentKeys: rib.KeySet{},
 		defaults: defaultRoutes{isPending: export.OriginatesDefault()}, barrier: changeBarrier{waits: map[model.KeyID]barrierWait{}},
 	}
 	s.export.Store(export)

@@ -101,7 +101,7 @@ func (s *Sender) planWork(tx *rib.ReadTx, freeWindow int) (work writerWork) {
 	}
 	s.advanceDefaultWithdrawal()
 	// Default routes and End-of-RIB must follow the earlier batches, so no more are started meanwhile.
-	isIdle := len(s.writes) == 0 && !s.isPaused()
+	isIdle := len(s.writes) == 0
 	if isIdle && s.defaults.isPending {
 		s.defaults = defaultRoutes{isSending: true}
 		work.defaultExport = s.GetExport()
@@ -138,7 +138,7 @@ func (s *Sender) needsWorker() bool {
 		maxWorkerCount = background.GetMaxSlotCount()
 	}
 	return s.workerCount < maxWorkerCount && s.countSendable() > s.waitingWorkerCount*signedBatchSize &&
-		!s.isBulkBlocked && !s.isDefaultPending() && !s.isEndOfRIBPending() && !s.isPaused()
+		!s.isBulkBlocked && !s.isDefaultPending() && !s.isEndOfRIBPending()
 }
 
 func (s *Sender) sendBulkBatch() {
@@ -151,7 +151,7 @@ func (s *Sender) sendBulkBatch() {
 		defer s.mutex.Unlock()
 		s.waitingWorkerCount--
 		dequeued = s.dequeueBulk(tx)
-		s.isBulkBlocked = dequeued == nil && len(s.writes) > 0
+		s.isBulkBlocked = dequeued == nil && len(s.writes)+s.queue.held.Len() > 0
 	})
 	s.bulkDequeueMutex.Unlock()
 	if dequeued != nil {

@@ -193,7 +193,7 @@ func TestCleanupKeepsTheGroupsOfATableWithTheSameLowOctet(t *testing.T) {
 	require.Equal(t, expected, testutil.Must(listObjects()))
 }
 
-func TestPausedWriterKeepsItsQueueUntilItResumes(t *testing.T) {
+func TestHeldPrefixStaysQueuedUntilItsRelease(t *testing.T) {
 	h := createTestHost(t)
 	require.NotZero(t, h.findGateway("10.0.1.2"))
 	writer := h.createWriter()
@@ -213,14 +213,28 @@ func TestPausedWriterKeepsItsQueueUntilItResumes(t *testing.T) {
 	running.Go(func() { writer.tracker.run(t.Context(), func() bool { return true }, func([]policy.NextHop) {}) })
 	require.True(t, writer.ResolveNextHops(t.Context()))
 
-	writer.Pause()
+	writer.accessGateways(func(tx *rib.ReadTx) { require.True(t, writer.dequeueRoutes(tx)) })
+	const coveringIndex = 2
+	writer.table.Update(transition.CausePolicy, func(tx *rib.Tx) { tx.HoldPrefix(coveringIndex) })
 	announceRoute("198.51.100.0/24", "10.0.1.2")
 	<-writer.signal
-	writer.accessGateways(func(tx *rib.ReadTx) { require.False(t, writer.dequeueRoutes(tx)) })
-	writer.Resume(t.Context())
+	writer.accessGateways(func(tx *rib.ReadTx) {
+		writer.dequeueRoutes(tx) // The resolution may have queued the other prefix.
+		require.True(t, writer.changed.Contains(coveringIndex))
+	})
+	require.True(t, writer.table.FindNextHopPrefixes().Contains(coveringIndex))
+	require.True(t, writer.ResolveNextHops(t.Context()))
 	require.Empty(t, writer.GetStatus().UnresolvableNextHops)
+	select {
+	case <-writer.signal:
+	default:
+	}
+	writer.table.Update(transition.CausePolicy, func(tx *rib.Tx) { tx.ReleaseHeld(0, 1<<coveringIndex) })
 	require.Len(t, writer.signal, 1)
-	writer.accessGateways(func(tx *rib.ReadTx) { require.True(t, writer.dequeueRoutes(tx)) })
+	writer.accessGateways(func(tx *rib.ReadTx) {
+		require.True(t, writer.dequeueRoutes(tx))
+		require.False(t, writer.changed.Contains(coveringIndex))
+	})
 }
 
 func TestThrowRouteHidesAShorterRouteWithANexthopObject(t *testing.T) {

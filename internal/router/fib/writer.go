@@ -35,7 +35,6 @@ type Writer struct {
 	signal      chan struct{}
 	retrySignal chan struct{}
 	isStarted   atomic.Bool
-	isPaused    atomic.Bool
 	writeCount  atomic.Uint64
 	// needsBackupScan is set by a change that the table does not show.
 	needsBackupScan atomic.Bool
@@ -90,6 +89,7 @@ func NewWriter(table *rib.Table, tx *rib.Tx, monitor *Monitor, logger *slog.Logg
 	}
 	tx.SetNextHopTracker(&w.tracker)
 	tx.WatchBest(w.changed, w.bulk, w.signal)
+	tx.SubscribeToReleases(func(tx *rib.Tx) { tx.Notify(w.signal) })
 	return w
 }
 
@@ -98,16 +98,6 @@ func (w *Writer) OnNetworkChange() {
 	w.needsBackupScan.Store(true)
 	notify.Send(w.tracker.signal)
 	notify.Send(w.retrySignal)
-}
-
-// Pause stops the writing of queued routes. Nexthop groups still fail over.
-func (w *Writer) Pause() { w.isPaused.Store(true) }
-
-// Resume first resolves the next hops, unless ctx ends: a paused writer signals no change of the routes that cover them.
-func (w *Writer) Resume(ctx context.Context) {
-	w.ResolveNextHops(ctx)
-	w.isPaused.Store(false)
-	notify.Send(w.signal)
 }
 
 // OnSourceLost moves the traffic of a source whose routes are about to be withdrawn to their backups.

@@ -7,15 +7,13 @@ import (
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
-// dequeueRoutes fills w.indexes and w.routes, and reports whether any prefix was queued.
+// dequeueRoutes fills w.indexes and w.routes, and reports whether any prefix was queued and not held.
 func (w *Writer) dequeueRoutes(tx *rib.ReadTx) bool {
 	if len(w.lostSources) > 0 { // Its groups change first, in the next batch.
 		return false
 	}
-	if w.isPaused.Load() {
-		return false
-	}
-	dequeued := w.bulk.Take(w.changed.Take(w.indexes[:0], batchSize), batchSize)
+	held := tx.GetHeld()
+	dequeued := w.bulk.TakeExcept(w.changed.TakeExcept(w.indexes[:0], batchSize, held), batchSize, held)
 	w.indexes = dequeued[:0]
 	w.routes = w.routes[:0]
 	for _, index := range dequeued {

@@ -91,6 +91,8 @@ type batch struct {
 	receiver     *Receiver
 	session      *bgp.Session
 	importPolicy *policy.Import
+	// generation is at most that of importPolicy and of the Validator.
+	generation   uint64
 	cause        transition.Cause
 	startTime    time.Duration
 	messageCount int
@@ -133,6 +135,7 @@ func (r *Receiver) newSessionBatch(session *bgp.Session, cause transition.Cause,
 	b.pool = batches
 	b.receiver = r
 	b.session = session
+	b.generation = r.pipeline.migrator.generation.Load()
 	b.importPolicy = r.importPolicy.Load()
 	b.cause = cause
 	b.startTime = clock.Now()
@@ -162,19 +165,20 @@ func (b *batch) free() {
 func (b *batch) finishPath() int32 {
 	last := len(b.paths) - 1
 	added := &b.paths[last]
-	if last > 0 {
-		previous := &b.paths[last-1]
-		if bytes.Equal(previous.ASPath, added.ASPath) && previous.Header == added.Header && slices.Equal(previous.Hops, added.Hops) &&
-			bytes.Equal(previous.Transitive, added.Transitive) && bytes.Equal(previous.ClusterList, added.ClusterList) {
-			b.paths = b.paths[:last]
-			return int32(last - 1)
-		}
+	if last > 0 && haveEqualAttributes(&b.paths[last-1].Attributes, &added.Attributes) {
+		b.paths = b.paths[:last]
+		return int32(last - 1)
 	}
 	added.match = b.importPolicy.Match(&added.Attributes)
 	added.isResolved = false
 	added.lastAccepted = noPosition
 	b.attributeByteCount += len(added.ASPath) + len(added.Transitive) + len(added.ClusterList)
 	return int32(last)
+}
+
+func haveEqualAttributes(left, right *policy.Attributes) bool {
+	return bytes.Equal(left.ASPath, right.ASPath) && left.Header == right.Header && slices.Equal(left.Hops, right.Hops) &&
+		bytes.Equal(left.Transitive, right.Transitive) && bytes.Equal(left.ClusterList, right.ClusterList)
 }
 
 // addEntries adds entries whose BGPsec signatures, if any, the caller appends next.
@@ -209,30 +213,27 @@ func (b *batch) addStoredMember(
 	return added
 }
 
-// addStoredRoutes adds the peer's latest routes from the table.
-func (b *batch) addStoredRoutes(indexes []rib.Index) {
-	b.receiver.table.Read(func(tx *rib.ReadTx) {
-		for _, index := range indexes {
-			route := tx.GetLatest(b.receiver.source, index)
-			arrivalTime := b.startTime
-			switch route.State {
-			case model.RouteAbsent:
-				continue
-			case model.RoutePending:
-				arrivalTime = tx.GetArrivalTime(route)
-			case model.RouteInvalid:
-				arrivalTime = math.MinInt64 // Before every view, so that the route cannot become pending again.
-			default:
-			}
-			if route.Group != 0 {
-				b.addStoredMember(tx, tx.GetPrefix(index), &route, nil, nil, arrivalTime)
-				continue
-			}
-			tx.LoadReceived(route.Path, &pool.ExtendSlice(&b.paths).Attributes)
-			b.addEntry(tx.GetPrefix(index), b.finishPath(), arrivalTime)
-			b.signatures = tx.AppendSignatures(b.signatures, route)
-		}
-	})
+// addStoredRoute adds the peer's latest route to a prefix from the table, if it has one, and returns its state.
+func (b *batch) addStoredRoute(tx *rib.ReadTx, index rib.Index) model.RouteState {
+	route := tx.GetLatest(b.receiver.source, index)
+	arrivalTime := b.startTime
+	switch route.State {
+	case model.RouteAbsent:
+		return route.State
+	case model.RoutePending:
+		arrivalTime = tx.GetArrivalTime(route)
+	case model.RouteInvalid:
+		arrivalTime = math.MinInt64 // Before every view, so that the route cannot become pending again.
+	default:
+	}
+	if route.Group != 0 {
+		b.addStoredMember(tx, tx.GetPrefix(index), &route, nil, nil, arrivalTime)
+		return route.State
+	}
+	tx.LoadReceived(route.Path, &pool.ExtendSlice(&b.paths).Attributes)
+	b.addEntry(tx.GetPrefix(index), b.finishPath(), arrivalTime)
+	b.signatures = tx.AppendSignatures(b.signatures, route)
+	return route.State
 }
 
 // getSignedPath returns no signatures for a packed entry.

@@ -15,6 +15,8 @@ type committer struct {
 	resignCount, resignSegmentCount uint64
 	mismatched                      map[bgp.Prefix]bool
 	isTableFull                     bool
+	// isOutdated means that the batch was imported under an earlier generation.
+	isOutdated bool
 }
 
 // commit stores either the deferred entries or the others. Only compact re-signs that match no stored route stay deferred.
@@ -28,6 +30,8 @@ func (b *batch) commit(isDeferred, isBulk bool) {
 	update(b.cause, func(tx *rib.Tx) {
 		r.pipeline.options.BeforeCommit(tx)
 		c := committer{batch: b, tx: tx, lastIndex: rib.Index(r.lastIndex.Load())}
+		// A compact re-sign keeps the stored result of the import.
+		c.isOutdated = b.generation != r.pipeline.migrator.generation.Load() && len(b.resigns) == 0
 		c.commitEntries(isDeferred)
 		r.lastIndex.Store(uint32(c.lastIndex))
 		r.pipeline.resignCount.Add(c.resignCount)
@@ -71,11 +75,22 @@ func (c *committer) commitEntries(isDeferred bool) {
 		if !entry.hasIndex {
 			entry.index = c.lastIndex + 1
 		}
-		if entry.path < 0 || !c.commitAnnouncement(entry) {
-			c.isTableFull = c.isTableFull || entry.path >= 0
-			c.commitWithdrawal(entry)
-		}
+		c.commitEntry(entry)
 	}
+	c.releaseReferences()
+}
+
+func (c *committer) commitEntry(entry *entry) {
+	if entry.path < 0 || !c.commitAnnouncement(entry) {
+		c.isTableFull = c.isTableFull || entry.path >= 0
+		c.commitWithdrawal(entry)
+	} else if c.isOutdated {
+		c.receiver.pipeline.markOutdated(c.tx, c.lastIndex)
+	}
+}
+
+// releaseReferences ends what internPaths has started.
+func (c *committer) releaseReferences() {
 	c.releaseGroups()
 	for position := range c.acceptedPaths {
 		if id := c.acceptedPaths[position].id; id != 0 {

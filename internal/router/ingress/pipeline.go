@@ -63,6 +63,7 @@ type Pipeline struct {
 	// isReplacingKey means that valid routes may have been verified under another public key with the same SKI.
 	isReplacingKey atomic.Bool
 	isStopping     atomic.Bool
+	migrator       migrator
 
 	// The table's lock guards receivers.
 	receivers map[*rib.Source]*Receiver

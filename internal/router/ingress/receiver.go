@@ -100,6 +100,12 @@ func (r *Receiver) SetImport(importPolicy *policy.Import, maxPrefixCount uint32)
 	})
 }
 
+// SwitchImport is SetImport for future routes. The stored ones need StartMigration in the same transaction.
+func (r *Receiver) SwitchImport(_ *rib.Tx, importPolicy *policy.Import, maxPrefixCount uint32) {
+	r.maxPrefixCount.Store(maxPrefixCount)
+	r.importPolicy.Store(importPolicy)
+}
+
 // ProcessUpdates applies UPDATE messages from the last ReadMessages of the session. An error ends the session.
 func (r *Receiver) ProcessUpdates(messages []bgp.Message) error {
 	r.mutex.Lock()

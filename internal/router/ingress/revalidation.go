@@ -30,6 +30,7 @@ func (p *Pipeline) ListReceivers() (receivers []*Receiver) {
 // Revalidate applies steps to the routes of receivers, after their batches in progress, which may have used an earlier Validator
 // or policy. It returns the receivers that took Options.RevalidationTimeout in total. Those still need RevalidatePaused.
 func (p *Pipeline) Revalidate(receivers []*Receiver, steps []RevalidationStep) (delayed []*Receiver) {
+	p.migrator.waitForChunk()
 	timeout := p.options.RevalidationTimeout
 	delayed = runWithTimeout(receivers, timeout, (*Receiver).WaitForBatches)
 	active := map[*rib.Source]*Receiver{}
@@ -62,6 +63,7 @@ func (r *Receiver) RevalidatePaused(listSteps func() []RevalidationStep) {
 	defer throttle.resumeInput()
 	var steps []RevalidationStep
 	throttle.runPaused(func() { steps = listSteps() })
+	r.pipeline.migrator.waitForChunk()
 	active := map[*rib.Source]*Receiver{r.source: r}
 	for _, step := range steps {
 		matches := step.Matches
@@ -179,6 +181,10 @@ func (p *Pipeline) scanRoutes(step RevalidationStep, receivers map[*rib.Source]*
 // revalidateRoutes is called with r.mutex held, and no batch in progress.
 func (r *Receiver) revalidateRoutes(cause transition.Cause, indexes []rib.Index) {
 	stored := r.newBatch(cause, &largeBatches)
-	stored.addStoredRoutes(indexes)
+	r.table.Read(func(tx *rib.ReadTx) {
+		for _, index := range indexes {
+			stored.addStoredRoute(tx, index)
+		}
+	})
 	stored.process()
 }

@@ -112,6 +112,9 @@ func (t *Tx) publishChanges() (needsFlush bool) {
 		t.statistics.LastResignAt = t.now
 		t.hasResigned = false
 	}
+	if t.hasReleased {
+		t.publishReleases()
+	}
 	if len(t.bestChanges) > 0 {
 		for _, subscriber := range t.subscribers {
 			subscriber(t, t.bestChanges, t.isBulk)

@@ -100,7 +100,7 @@ func TestTableAgreesWithModel(t *testing.T) {
 
 func checkAgainstModel(t *testing.T, random *rand.Rand, afterLength, usesMED bool) {
 	table, tx, observer := newTestTable(t)
-	table.SetPreferSignedAfterLength(afterLength)
+	tx.SetPreferSignedAfterLength(afterLength)
 	var sources [modelSourceCount]*Source
 	for number := range sources {
 		sources[number] = tx.AddSource(strconv.Itoa(number), number%3 == 0)

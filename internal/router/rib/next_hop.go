@@ -1,6 +1,8 @@
 package rib
 
 import (
+	"net/netip"
+
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -82,6 +84,27 @@ func (t *ReadTx) GetNextHopScope(nextHops ...policy.NextHop) (scope Scope) {
 		}
 	}
 	return scope
+}
+
+// FindNextHopPrefixes returns the prefixes that cover the received next hop of a route, even a rejected one.
+func (t *Table) FindNextHopPrefixes() *Set {
+	covering, seen := &Set{}, map[policy.NextHop]bool{{}: true}
+	_ = t.Scan(WholeTable(), func(tx *ReadTx, index Index) { // A closed table has no routes.
+		for _, stored := range tx.getCandidates(index) {
+			nextHop := tx.getHeaderID(tx.getRecord(tx.getPath(stored))).received.NextHop
+			if seen[nextHop] {
+				continue
+			}
+			seen[nextHop] = true
+			address := nextHop.GetAddress()
+			for length := range address.BitLen() + 1 {
+				if found, isFound := tx.FindPrefix(bgp.PrefixFrom(netip.PrefixFrom(address, length).Masked()), 0); isFound {
+					covering.Add(found)
+				}
+			}
+		}
+	}, nil)
+	return covering
 }
 
 // SetNextHopsResolvable changes the resolvability of next hops, ignoring those that no route has,

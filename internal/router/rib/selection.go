@@ -17,26 +17,21 @@ type rankedRoute struct {
 	header *headerID
 }
 
-// SetPreferSignedAfterLength chooses whether path length is compared before signedness.
-func (t *Table) SetPreferSignedAfterLength(isEnabled bool) {
-	t.changeSelection(transition.CausePolicy, func(tx *Tx) (scope Scope) {
-		if tx.prefersSignedAfterLength != isEnabled {
-			tx.prefersSignedAfterLength = isEnabled
-			scope = WholeTable()
-		}
-		return scope
-	})
+// SetPreferSignedAfterLength chooses whether path length is compared before signedness. After a change, each prefix needs Reselect.
+func (t *Tx) SetPreferSignedAfterLength(isEnabled bool) { t.prefersSignedAfterLength = isEnabled }
+
+// Reselect runs the selection for a prefix again.
+func (t *Tx) Reselect(index Index) {
+	if best, previous := t.selectBest(t.getCandidates(index)), t.getSelected(index); best != previous {
+		t.setBest(index, best, previous)
+	}
 }
 
 // changeSelection changes an input of selection, and selects again in the scope that change returns.
 func (t *Table) changeSelection(cause transition.Cause, change func(*Tx) Scope) {
 	var scope Scope
 	t.UpdateBulk(cause, func(tx *Tx) { scope = change(tx) })
-	t.Sweep(cause, scope, func(tx *Tx, index Index) {
-		if best, previous := tx.selectBest(tx.getCandidates(index)), tx.getSelected(index); best != previous {
-			tx.setBest(index, best, previous)
-		}
-	})
+	t.Sweep(cause, scope, (*Tx).Reselect)
 }
 
 // selectAfterChange updates the selected route after replacement has replaced the usable route of source.

@@ -180,6 +180,35 @@ func (s *Set) FindNextWord(limit int) (wordIndex int, mask uint64) {
 			break
 		}
 	}
+	return s.limitWord(mask, limit)
+}
+
+// FindNextWordExcept is FindNextWord for the members that are not in excluded. The mask is 0 if there are none.
+func (s *Set) FindNextWordExcept(limit int, excluded *Set) (wordIndex int, mask uint64) {
+	if excluded.count == 0 {
+		return s.FindNextWord(limit)
+	}
+	// The block of the cursor is visited twice, because the search can start in its middle.
+	for range len(s.blocks) + 1 {
+		if s.cursor/setBlockWords >= len(s.blocks) {
+			s.cursor = 0
+		}
+		number := s.cursor / setBlockWords
+		end := (number + 1) * setBlockWords
+		if block := s.blocks[number]; block != nil && (number >= len(excluded.blocks) || excluded.blocks[number] != fullBlock) {
+			for ; s.cursor < end; s.cursor++ {
+				if mask = block[s.cursor%setBlockWords] &^ excluded.GetWord(s.cursor); mask != 0 {
+					return s.limitWord(mask, limit)
+				}
+			}
+		}
+		s.cursor = end
+	}
+	return 0, 0
+}
+
+// limitWord returns the first limit members of mask, which is the word at the cursor. It advances the cursor if that is all.
+func (s *Set) limitWord(mask uint64, limit int) (wordIndex int, limited uint64) {
 	wordIndex = s.cursor
 	excessCount := bits.OnesCount64(mask) - limit
 	if excessCount <= 0 {
@@ -192,9 +221,15 @@ func (s *Set) FindNextWord(limit int) (wordIndex int, mask uint64) {
 }
 
 // Take removes up to limit members, in the order of FindNextWord, and appends them to dst.
-func (s *Set) Take(dst []Index, limit int) []Index {
+func (s *Set) Take(dst []Index, limit int) []Index { return s.TakeExcept(dst, limit, &Set{}) }
+
+// TakeExcept is Take for the members that are not in excluded.
+func (s *Set) TakeExcept(dst []Index, limit int, excluded *Set) []Index {
 	for end := len(dst) + limit; len(dst) < end && s.count > 0; {
-		wordIndex, mask := s.FindNextWord(end - len(dst))
+		wordIndex, mask := s.FindNextWordExcept(end-len(dst), excluded)
+		if mask == 0 {
+			break
+		}
 		for s.RemoveWord(wordIndex, mask); mask != 0; mask &= mask - 1 {
 			dst = append(dst, GetFirstIndex(wordIndex, mask))
 		}

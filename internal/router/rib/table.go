@@ -58,6 +58,7 @@ type ReadTx struct {
 	retiredHopCount int
 
 	prefersSignedAfterLength bool
+	held                     Set
 }
 
 // Tx is a transaction that changes the table. It excludes all others.
@@ -67,7 +68,7 @@ type Tx struct {
 	cause            transition.Cause
 	isBulk, isClosed bool
 
-	hasChangedRoutes, hasResigned bool
+	hasChangedRoutes, hasResigned, hasReleased bool
 
 	// emptyIndexes holds the prefixes that have lost their last route.
 	emptyIndexes        Set
@@ -76,13 +77,14 @@ type Tx struct {
 
 	resigner resigner
 
-	observer       Observer
-	nextHopTracker NextHopTracker
-	subscribers    []Subscriber
-	keyDrained     chan<- struct{}
-	bestChanges    []BestChange
-	signals        []chan<- struct{}
-	continuation   func()
+	observer           Observer
+	nextHopTracker     NextHopTracker
+	subscribers        []Subscriber
+	releaseSubscribers []func(*Tx)
+	keyDrained         chan<- struct{}
+	bestChanges        []BestChange
+	signals            []chan<- struct{}
+	continuation       func()
 }
 
 // StateCounts counts routes by state. The count of model.RouteAbsent is meaningless.

@@ -45,13 +45,16 @@ type Client struct {
 	changed           chan struct{}
 	probesChanged     chan struct{}
 	cachesChanged     chan struct{}
+	loadingChanged    chan struct{}
 	saveRequested     chan struct{}
 	identitiesChanged chan struct{}
 	stateFile         *stateFile // nil without a data directory
 	timer             *time.Timer
 
-	mutex       sync.Mutex
-	sessions    []*cacheSession // in configured order
+	mutex    sync.Mutex
+	sessions []*cacheSession // in configured order
+	// loading holds the sessions of LoadSources, of which selector knows nothing.
+	loading     []*cacheSession
 	selector    selector
 	probes      []api.Probe
 	countProbes []api.Probe
@@ -70,6 +73,7 @@ func NewClient(options Options) *Client {
 		changed:           make(chan struct{}, 1),
 		probesChanged:     make(chan struct{}, 1),
 		cachesChanged:     make(chan struct{}, 1),
+		loadingChanged:    make(chan struct{}, 1),
 		saveRequested:     make(chan struct{}, 1),
 		identitiesChanged: make(chan struct{}, 1),
 		relay:             relayState{changed: make(chan struct{}, 1)},
@@ -107,7 +111,7 @@ func (c *Client) Run(ctx context.Context) {
 		case <-c.timer.C:
 		}
 		c.mutex.Lock()
-		for _, session := range c.sessions {
+		for _, session := range slices.Concat(c.sessions, c.loading) {
 			if session.cancel == nil {
 				sessionContext, cancel := context.WithCancel(ctx)
 				session.cancel = cancel
@@ -196,15 +200,7 @@ func (c *Client) RequestQuery() {
 
 // SetCaches replaces the list of caches and ROA sources. Sessions to caches that remain listed stay open.
 func (c *Client) SetCaches(caches []CacheConfig, roaSources ...ROASourceConfig) {
-	var configs []sessionConfig
-	for _, cache := range caches {
-		cache.Transport = cmp.Or(cache.Transport, TransportTLS)
-		configs = append(configs, sessionConfig{cache, false})
-	}
-	for _, roaSource := range roaSources {
-		configs = append(configs, sessionConfig{CacheConfig{Address: roaSource.Address, Transport: TransportTCP}, true})
-	}
-	if isOrphaned := c.replaceSessions(configs); isOrphaned {
+	if isOrphaned := c.replaceSessions(listSessionConfigs(caches, roaSources)); isOrphaned {
 		c.RequestRefresh()
 	}
 	notify.Send(c.cachesChanged)
@@ -213,12 +209,12 @@ func (c *Client) SetCaches(caches []CacheConfig, roaSources ...ROASourceConfig) 
 func (c *Client) replaceSessions(caches []sessionConfig) (isOrphaned bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	removed := c.sessions
-	c.sessions = nil
+	removed := slices.Concat(c.sessions, c.loading)
+	c.sessions, c.loading = nil, nil
 	var sources []*source
 	for _, cache := range caches {
 		var session *cacheSession
-		if index := slices.IndexFunc(removed, func(s *cacheSession) bool { return s.config == cache }); index >= 0 {
+		if index := slices.IndexFunc(removed, cache.matchesSession); index >= 0 {
 			session = removed[index]
 			removed = slices.Delete(removed, index, index+1)
 		} else {
@@ -276,6 +272,7 @@ func (c *Client) listStatuses(isROASource bool) (statuses []api.CacheStatus) {
 
 // updateView requires c.mutex.
 func (c *Client) updateView() {
+	c.updateLoading()
 	now := ReadClocks()
 	previousOrigins := c.selector.origins
 	c.selector.updateView(now)

@@ -27,8 +27,6 @@ type SourceSummary struct {
 	ExpectsView bool
 	// IsSynchronized means that every [[roa_source]] has delivered its data, and every standard cache has done so or failed.
 	IsSynchronized bool
-	// AwaitsAddedSource means that a source that was added by the latest SetCaches, or shortly before it, keeps IsSynchronized false.
-	AwaitsAddedSource bool
 	// FailedSourceCount counts the ROA-only sources whose latest query failed.
 	FailedSourceCount int
 	// isPartial means that the view's payloads are missing. One of them could authorize a route
@@ -46,6 +44,11 @@ func (o *Origins) Validate(prefix netip.Prefix, originASN uint32) roa.State {
 		return roa.NotFound
 	}
 	return state
+}
+
+// HasSameTables reports whether next validates every route alike because it shares the tables of payloads.
+func (o *Origins) HasSameTables(next *Origins) bool {
+	return slices.Equal(o.tables, next.tables) && (o.isPartial == next.isPartial || o.IsEmpty())
 }
 
 // NewChangeMatcher returns a test for the prefixes whose origin state can differ in next, or nil if there are none.
@@ -98,12 +101,7 @@ func (s *selector) getOwnROAs(candidate *source, now time.Duration) *roa.Table {
 // replaceSources keeps the payloads of removed ROA-only sources until the added sources, which may replace them, have answered.
 func (s *selector) replaceSources(next []*source, now time.Duration) {
 	for _, candidate := range next {
-		isNew := !slices.Contains(s.sources, candidate)
-		if isNew {
-			candidate.addedAt = now
-		}
-		candidate.isAdded = now-candidate.addedAt < s.cycle.RefreshTimeout()
-		if len(s.sources) > 0 && isNew {
+		if len(s.sources) > 0 && !slices.Contains(s.sources, candidate) {
 			candidate.awaitedUntil = now + s.cycle.FreshnessLimit()
 		}
 	}
@@ -133,7 +131,6 @@ func (s *selector) updateOrigins(now time.Duration) {
 		}
 		if candidate.retained == nil && (candidate.isROASource || candidate.isPlainTCP && !candidate.hasFailed) {
 			next.IsSynchronized = false
-			next.AwaitsAddedSource = next.AwaitsAddedSource || candidate.isAdded
 		}
 	}
 	if !slices.ContainsFunc(s.sources, func(candidate *source) bool { return candidate.retained == nil && now < candidate.awaitedUntil }) {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -139,15 +138,5 @@ func TestRemovedROASourceStaysOnlyUntilItsReplacementAnswers(t *testing.T) {
 		assert.Equal(t, roa.Valid, f.origins.Validate(testPrefix, 1), name)
 		endWait(f)
 		assert.Equal(t, roa.NotFound, f.origins.Validate(testPrefix, 1), name)
-	}
-}
-
-func TestLaterReloadAwaitsAnAddedSourceOnlyWithinARefreshTimeout(t *testing.T) {
-	s := selector{cycle: model.Cycle(time.Hour)}
-	sources := []*source{{isROASource: true, isPlainTCP: true}}
-	for _, elapsed := range []time.Duration{0, time.Second, s.cycle.RefreshTimeout()} {
-		s.replaceSources(sources, time.Hour+elapsed)
-		s.updateOrigins(time.Hour + elapsed)
-		assert.Equal(t, elapsed <= time.Second, s.origins.AwaitsAddedSource, elapsed)
 	}
 }

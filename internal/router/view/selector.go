@@ -26,9 +26,6 @@ type source struct {
 	hasFailed bool
 	// awaitedUntil is when a source that a reload has added stops keeping selector.removedSources in use, or 0.
 	awaitedUntil time.Duration
-	// isAdded means that the latest replaceSources was within a refresh timeout of addedAt.
-	isAdded bool
-	addedAt time.Duration
 }
 
 func (s *source) isStandardCache() bool { return s.isPlainTCP && !s.isROASource }

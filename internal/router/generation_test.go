@@ -1,14 +1,18 @@
 package router
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/view"
 	"pathseal.example/pathseal/internal/rpki/rtr"
@@ -111,22 +115,58 @@ func TestReloadClosesHungPeersConcurrently(t *testing.T) {
 
 func TestReloadDoesNotWaitForAROASourceThatItKeeps(t *testing.T) {
 	h := newHarness(t, time.Hour)
-	h.startFabric()
 	h.config.ROASources = []view.ROASourceConfig{{Address: "127.0.0.1:1"}, {Address: "127.0.0.2:1"}}
-	h.config.Peers = h.config.Peers[1:] // With a second step, the reload waits a refresh timeout for the added sources.
-	require.NoError(t, h.reloadConfig())
+	h.config.ViewWait = config.Duration(time.Millisecond)
+	h.startRouter()
 	h.config.ROASources, h.config.Peers = h.config.ROASources[:1], h.config.Peers[1:]
 	startTime := time.Now()
 	require.NoError(t, h.reloadConfig())
 	require.Less(t, time.Since(startTime), model.Cycle(time.Hour).RefreshTimeout())
 }
 
-func TestReloadWaitsForAStalledRevalidationOnlyForARefreshTimeout(t *testing.T) {
-	t.Parallel()
-	const cycle = 2 * time.Second
-	stalled := &viewApplier{cycle: model.Cycle(cycle), client: view.NewClient(view.Options{Cycle: cycle})}
-	stalled.revalidatedOrigins.Store(&view.Origins{})
-	deadline := time.Now().Add(10 * time.Second)
-	stalled.waitForOrigins(deadline)
-	require.Positive(t, time.Until(deadline))
+func TestReloadThatWaitsForAROASourceDelaysNoWithdrawalAndFailsWithoutAChange(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	upstream, _, legacy := h.startFabric()
+	upstream.announceUnsigned(0, 2)
+	legacy.waitForRoutes(2, nil)
+	source, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = source.Close() })
+	h.config.Policies = []policy.Config{{Name: "covered", Rules: []policy.RuleConfig{{OriginState: "not-found", Action: "reject"}}}}
+	h.config.Peers[2].ExportPolicies, h.config.ROASources = []string{"covered"}, []view.ROASourceConfig{{Address: source.Addr().String()}}
+	result := make(chan error, 1)
+	go func() { result <- h.reloadConfig() }()
+	connection, err := source.Accept()
+	require.NoError(t, err)
+
+	upstream.send(bgp.AppendWithdrawals(nil, []bgp.Prefix{makePrefix(1)}))
+	legacy.waitForRoutes(1, nil)
+	require.Empty(t, result, "the withdrawal waited for the reload")
+	require.NoError(t, errors.Join(source.Close(), connection.Close()))
+	require.ErrorContains(t, <-result, "has not delivered its ROAs")
+	upstream.announceUnsigned(2, 3)
+	legacy.waitForRoutes(2, nil)
+	require.Equal(t, 1, readField(legacy, &legacy.withdrawalCount))
+}
+
+func TestReloadThatReplacesAPeerOrAnOriginationByAFilteredRouteWithdrawsNoRoute(t *testing.T) {
+	const routeCount = 10_000
+	h := newHarness(t, time.Hour)
+	h.config.Policies = []policy.Config{{Name: "none", Rules: []policy.RuleConfig{{Action: "reject"}}}}
+	h.config.Peers[1].Role, h.config.Peers[1].ImportPolicies = RoleCustomer, []string{"none"}
+	for number := routeCount / 2; number < routeCount; number++ {
+		h.config.Originate = append(h.config.Originate, makePrefix(number).Netip())
+	}
+	removed, replacement, observer := h.startFabric()
+	removed.announceUnsigned(0, routeCount/2)
+	replacement.announceUnsigned(0, routeCount)
+	h.waitForReceived(api.ReceivedCounts{Unsigned: routeCount / 2, Filtered: routeCount})
+	observer.waitForRoutes(routeCount, nil)
+	h.config.Peers[1].ImportPolicies = nil
+	h.config.Peers, h.config.Originate = h.config.Peers[1:], nil
+	require.NoError(t, h.reloadConfig())
+	h.waitForEmptyQueues()
+	replacement.announceUnsigned(routeCount, routeCount+1)
+	observer.waitForRoutes(routeCount+1, nil)
+	require.Zero(t, readField(observer, &observer.withdrawalCount))
 }
