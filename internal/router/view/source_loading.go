@@ -43,7 +43,8 @@ func (c *Client) checkLoading(timeoutErr error) (isFinished bool, err error) {
 		case !session.hasFailed && timeoutErr == nil:
 			isFinished = false
 		case session.isROASource:
-			return true, fmt.Errorf("roa_source %s has not delivered its ROAs: %s", session.address, cmp.Or(session.lastError, fmt.Sprint(timeoutErr)))
+			reason := cmp.Or(session.lastError, fmt.Sprint(timeoutErr))
+			return true, fmt.Errorf("roa_source %s has not delivered its ROAs: %s", session.address, reason)
 		}
 	}
 	return isFinished, nil
