@@ -29,6 +29,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [next-hop-tracking](next-hop-tracking.md) | Resolve against a copy of the kernel's routes; backups in nexthop groups | Failover of a full table: 8 s to 0.15 s |
 | [kernel-reconciliation](kernel-reconciliation.md) | Compare the kernel's table after foreign or lost events | A deleted route returns in about 2 s instead of never |
 | [roa-table](roa-table.md) | Immutable sorted arrays without pointers | 950,000 payloads in 13.7 MB, 0.5 µs per lookup |
+| [atomic-generations](atomic-generations.md) | Hold all prefixes at a reload or ROA change, and migrate changed ones first | A withdrawal during a reload of two full tables: 2.5 s to 40 ms |
 | [input-files](input-files.md) | Skip and count unusable entries; check limits before decoding | A 60 MB TOML array is refused in 0.3 s instead of 8.3 s |
 | [empty-settings](empty-settings.md) | Refuse every value that would decode as absent | An unset template variable no longer permits every route |
 
