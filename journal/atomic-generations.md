@@ -12,7 +12,7 @@ export rules before the selection. v0.3.0 hid most intermediate states by pausin
 - One transaction switches every import and export policy and the ROAs, and holds all prefixes. A held prefix stays in the queues of peers and of the kernel.
   Holding all costs one pointer per 4,096 prefixes; finding the affected ones first would need a scan under the write lock.
 - A migration imports the affected routes of a chunk of prefixes again, about 512, across all peers, and stores them in the transaction that releases those
-  prefixes. That transaction also applies originations and drops the routes of removed peers. A held prefix whose selected route changes is taken first.
+  prefixes. That transaction also imports the predecessors of pending routes again, applies originations and drops the routes of removed peers. A held prefix whose selected route changes is taken first.
 - The migration takes no receiver's mutex, so a flooding peer cannot delay it ([457](bug-reload-pause-waits-for-busy-peer.md)). A route that the peer changed
   between the read and the commit is imported again inside the transaction. Only routes that were rejected before need signatures verified.
 - A batch that started under an earlier generation commits, and holds its prefixes for another import. Nothing waits for batches in progress.
@@ -41,5 +41,4 @@ Three alternating runs, on a host whose load average was about six times its cor
 
 The reload is slower in each pair; it also passed about 300 withdrawals instead of about 10.
 
-**Limits.** Re-signs and a new session's table wait until their prefixes have migrated. The predecessor of a pending route keeps the earlier policy's
-attributes ([68](bug-reload-expires-retired-route.md)). A drain or a changed host address concerns one peer, and still applies without a hold.
+**Limits.** Re-signs and a new session's table wait until their prefixes have migrated. A drain or a changed host address concerns one peer, and still applies without a hold.

@@ -213,13 +213,12 @@ func (b *batch) addStoredMember(
 	return added
 }
 
-// addStoredRoute adds the peer's latest route to a prefix from the table, if it has one, and returns its state.
-func (b *batch) addStoredRoute(tx *rib.ReadTx, index rib.Index) model.RouteState {
-	route := tx.GetLatest(b.receiver.source, index)
+// addStoredRoute adds one of the peer's routes from the table, unless it is absent.
+func (b *batch) addStoredRoute(tx *rib.ReadTx, index rib.Index, route rib.Route) {
 	arrivalTime := b.startTime
 	switch route.State {
 	case model.RouteAbsent:
-		return route.State
+		return
 	case model.RoutePending:
 		arrivalTime = tx.GetArrivalTime(route)
 	case model.RouteInvalid:
@@ -228,12 +227,11 @@ func (b *batch) addStoredRoute(tx *rib.ReadTx, index rib.Index) model.RouteState
 	}
 	if route.Group != 0 {
 		b.addStoredMember(tx, tx.GetPrefix(index), &route, nil, nil, arrivalTime)
-		return route.State
+		return
 	}
 	tx.LoadReceived(route.Path, &pool.ExtendSlice(&b.paths).Attributes)
 	b.addEntry(tx.GetPrefix(index), b.finishPath(), arrivalTime)
 	b.signatures = tx.AppendSignatures(b.signatures, route)
-	return route.State
 }
 
 // getSignedPath returns no signatures for a packed entry.

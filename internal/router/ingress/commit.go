@@ -17,6 +17,8 @@ type committer struct {
 	isTableFull                     bool
 	// isOutdated means that the batch was imported under an earlier generation.
 	isOutdated bool
+	// replacesPredecessors means that the entries are the predecessors of pending routes.
+	replacesPredecessors bool
 }
 
 // commit stores either the deferred entries or the others. Only compact re-signs that match no stored route stay deferred.
@@ -127,6 +129,10 @@ func (c *committer) commitAnnouncement(entry *entry) bool {
 	}
 	if c.paths[entry.path].hasWithdrawnKey && (route.State.IsUsable() || route.State == model.RoutePending) {
 		route.State = model.RouteInvalid
+	}
+	if c.replacesPredecessors {
+		c.tx.ReplacePredecessor(c.receiver.source, entry.index, &route)
+		return true
 	}
 	var outcome rib.Outcome
 	c.lastIndex, outcome = c.tx.Announce(c.receiver.source, &route)

@@ -194,7 +194,7 @@ func (p *Pipeline) migrateChunk(queue *rib.Set) (hasMore bool) {
 		}
 		c.takePrefixes(tx, queue)
 		for group, indexes := range c.indexes {
-			batches = append(batches, loadStoredBatch(tx, group, indexes))
+			batches = append(batches, loadStoredBatch(tx, group, indexes, tx.GetLatest))
 		}
 	})
 	for _, stored := range batches {

@@ -127,7 +127,7 @@ func TestMigrationKeepsWhatThePeerChangesMeanwhile(t *testing.T) {
 	f.pipeline.options.GetValidator = func() Validator { return f }
 	var stored *storedBatch
 	f.table.Read(func(tx *rib.ReadTx) {
-		stored = loadStoredBatch(tx, routeGroup{f.Receiver, transition.CauseOrigin}, []rib.Index{0, 1, 2})
+		stored = loadStoredBatch(tx, routeGroup{f.Receiver, transition.CauseOrigin}, []rib.Index{0, 1, 2}, tx.GetLatest)
 	})
 	stored.validateRoutes()
 
@@ -176,4 +176,29 @@ func TestAllRoutesToAPrefixAreMigratedInOneTransaction(t *testing.T) {
 	})
 	f.switchOrigins(roa.Invalid).Finish()
 	require.Greater(t, releaseCount, 1)
+}
+
+func TestPredecessorOfAPendingRouteIsMigratedToo(t *testing.T) {
+	f := newFixture(t)
+	f.announceRoutes(t, 1)
+	f.announcePath(t, makePrefix(0), signPath(makePrefix(0), unknownKeyNumber, 0), nil)
+	var previous policy.Header
+	var migration *Migration
+	f.table.Update(0, func(tx *rib.Tx) {
+		previous = tx.GetHeader(tx.GetBest(0).Path)
+		settings := policy.Peer{Neighbor: policy.Neighbor{LocalASN: localASN, ASN: peerASN, Role: policy.RoleProvider}}
+		importPolicy, _ := settings.Bind(policy.Session{})
+		f.SwitchImport(tx, importPolicy, 0)
+		migration = f.pipeline.StartMigration(tx, GenerationChange{
+			Cause: transition.CausePolicy, Affects: func(*Receiver, bgp.Prefix) bool { return true }, OnMigrate: func(*rib.Tx, int, uint64) {},
+		})
+	})
+	migration.Finish()
+	f.table.Read(func(tx *rib.ReadTx) {
+		best, latest := tx.GetBest(0), tx.GetLatest(f.source, 0)
+		require.Equal(t, model.RouteValid, best.State)
+		require.Equal(t, model.RoutePending, latest.State)
+		require.NotEqual(t, previous, tx.GetHeader(latest.Path))
+		require.Equal(t, tx.GetHeader(latest.Path), tx.GetHeader(best.Path))
+	})
 }

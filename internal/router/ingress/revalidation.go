@@ -183,7 +183,7 @@ func (r *Receiver) revalidateRoutes(cause transition.Cause, indexes []rib.Index)
 	stored := r.newBatch(cause, &largeBatches)
 	r.table.Read(func(tx *rib.ReadTx) {
 		for _, index := range indexes {
-			stored.addStoredRoute(tx, index)
+			stored.addStoredRoute(tx, index, tx.GetLatest(r.source, index))
 		}
 	})
 	stored.process()

@@ -16,6 +16,8 @@ type storedBatch struct {
 	*batch
 	// states has the stored state of each entry.
 	states []model.RouteState
+	// replacesPredecessors is that of committer.
+	replacesPredecessors bool
 	// selected and unselected hold the entries whose stored routes are unchanged, and changed the prefixes of the others.
 	selected, unselected []*entry
 	changed              []rib.Index
@@ -27,15 +29,17 @@ type storedBatch struct {
 	storedAttestations []packed.Attestation
 }
 
-// loadStoredBatch requires that the receiver has a route to each of indexes.
-func loadStoredBatch(tx *rib.ReadTx, group routeGroup, indexes []rib.Index) *storedBatch {
+// loadStoredBatch requires that getRoute finds a route of the receiver for each of indexes.
+func loadStoredBatch(tx *rib.ReadTx, group routeGroup, indexes []rib.Index, getRoute func(*rib.Source, rib.Index) rib.Route) *storedBatch {
 	batches := &smallBatches
 	if len(indexes) >= minBulkSize {
 		batches = &largeBatches
 	}
 	b := &storedBatch{batch: group.receiver.newSessionBatch(nil, group.cause, batches), states: make([]model.RouteState, len(indexes))}
 	for position, index := range indexes {
-		b.states[position] = b.addStoredRoute(tx, index)
+		route := getRoute(group.receiver.source, index)
+		b.addStoredRoute(tx, index, route)
+		b.states[position] = route.State
 		b.entries[position].index, b.entries[position].hasIndex = index, true
 	}
 	return b
@@ -64,17 +68,43 @@ func commitStoredBatches(tx *rib.Tx, batches []*storedBatch) {
 	}
 	for _, b := range batches {
 		b.storeEntries(tx, b.selected)
-		if len(b.changed) > 0 {
-			repeated := loadStoredBatch(&tx.ReadTx, routeGroup{b.receiver, b.cause}, b.changed)
-			repeated.validateRoutes()
-			for position := range repeated.entries {
-				repeated.selected = append(repeated.selected, &repeated.entries[position])
-			}
-			repeated.storeEntries(tx, repeated.selected)
-			b.hasPending = b.hasPending || repeated.hasPending
-			repeated.free()
+		b.importInTransaction(tx, b.changed, false)
+		b.importInTransaction(tx, b.listPredecessors(&tx.ReadTx), true)
+	}
+}
+
+// listPredecessors returns the batch's prefixes for which the peer has a pending route and its predecessor.
+func (b *storedBatch) listPredecessors(tx *rib.ReadTx) (indexes []rib.Index) {
+	r := b.receiver
+	if r.pipeline.receivers[r.source] != r || tx.GetCounts(r.source).States[model.RoutePending] == 0 {
+		return nil
+	}
+	for position := range b.entries {
+		if index := b.entries[position].index; tx.GetPredecessor(r.source, index).State != model.RouteAbsent {
+			indexes = append(indexes, index)
 		}
 	}
+	return indexes
+}
+
+// importInTransaction imports and stores the peer's latest routes to indexes, or their predecessors.
+func (b *storedBatch) importInTransaction(tx *rib.Tx, indexes []rib.Index, replacesPredecessors bool) {
+	if len(indexes) == 0 {
+		return
+	}
+	getRoute := tx.GetLatest
+	if replacesPredecessors {
+		getRoute = tx.GetPredecessor
+	}
+	loaded := loadStoredBatch(&tx.ReadTx, routeGroup{b.receiver, b.cause}, indexes, getRoute)
+	loaded.replacesPredecessors = replacesPredecessors
+	loaded.validateRoutes()
+	for position := range loaded.entries {
+		loaded.selected = append(loaded.selected, &loaded.entries[position])
+	}
+	loaded.storeEntries(tx, loaded.selected)
+	b.hasPending = b.hasPending || loaded.hasPending
+	loaded.free()
 }
 
 // classifyChanges sets selected, unselected and changed.
@@ -124,7 +154,7 @@ func (b *storedBatch) storeEntries(tx *rib.Tx, entries []*entry) {
 		return
 	}
 	tx.SetCause(b.cause)
-	c := committer{batch: b.batch, tx: tx}
+	c := committer{batch: b.batch, tx: tx, replacesPredecessors: b.replacesPredecessors}
 	c.internPaths()
 	for _, entry := range entries {
 		c.commitEntry(entry)

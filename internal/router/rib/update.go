@@ -234,6 +234,27 @@ func (t *Tx) copyCandidate(source *Source, index Index, stored candidate, state 
 	return t.newCandidate(source, index, &route, stored.flags&flagGeneration)
 }
 
+// GetPredecessor returns the route that a source still uses while its latest one is pending, if there is one.
+func (t *ReadTx) GetPredecessor(source *Source, index Index) (predecessor Route) {
+	if usable, latest := t.findCandidates(source, index); usable != latest {
+		predecessor = t.describeRoute(usable)
+	}
+	return predecessor
+}
+
+// ReplacePredecessor stores route in place of the result of GetPredecessor, which must exist. A route that is not usable drops it.
+func (t *Tx) ReplacePredecessor(source *Source, index Index, route *Announcement) {
+	usable, latest := t.findCandidates(source, index)
+	next := routePair{latest: latest}
+	if route.State.IsUsable() {
+		if t.isSameRoute(usable, route) {
+			return
+		}
+		next.usable = t.newCandidate(source, index, route, usable.flags&flagGeneration)
+	}
+	t.replaceRoutes(source, index, routePair{usable, latest}, next, false)
+}
+
 // ExpirePredecessor drops the predecessor of a source's pending route under one of keys, if the two have differed
 // in more than signatures since deadline or longer.
 func (t *Tx) ExpirePredecessor(source *Source, index Index, keys KeySet, deadline time.Duration) {
