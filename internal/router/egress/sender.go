@@ -60,6 +60,9 @@ type Sender struct {
 	urgent urgentState
 	// workerCount counts the goroutines that each send one bulk batch; waitingWorkerCount of them have yet to dequeue.
 	workerCount, waitingWorkerCount int
+	// socketWindow applies if lacksMarkers.
+	lacksMarkers bool
+	socketWindow socketWindow
 	// urgentRunLength counts the marked urgent batches since bulk had its turn.
 	urgentRunLength int
 	signatureCache  *signatureCache
@@ -74,6 +77,7 @@ func (p *Pipeline) AddSender(tx *rib.Tx, session *bgp.Session, source *rib.Sourc
 		defaults: defaultRoutes{isPending: export.OriginatesDefault()}, barrier: changeBarrier{waits: map[model.KeyID]barrierWait{}},
 	}
 	s.export.Store(export)
+	s.lacksMarkers = !session.Local.Markers || !session.Remote.Markers
 	for family := range s.bgpsec {
 		s.families[family] = session.Local.Families[family] && session.Remote.Families[family]
 		s.bgpsec[family] = session.Local.BGPsecSend[family] && session.Remote.BGPsecReceive[family] && session.Encoding.FourByteASN

@@ -3,6 +3,7 @@ package egress
 import (
 	"math"
 	"sync"
+	"time"
 
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
@@ -98,6 +99,7 @@ type writerWork struct {
 func (s *Sender) planWork(tx *rib.ReadTx, freeWindow int) (work writerWork) {
 	if s.workerCount == 0 && s.countBulk() == 0 {
 		s.session.RestartWindow()
+		s.socketWindow = socketWindow{}
 	}
 	s.advanceDefaultWithdrawal()
 	// Default routes and End-of-RIB must follow the earlier batches, so no more are started meanwhile.
@@ -137,6 +139,9 @@ func (s *Sender) needsWorker() bool {
 	if s.SendsBGPsec() {
 		maxWorkerCount = background.GetMaxSlotCount()
 	}
+	if s.lacksMarkers {
+		maxWorkerCount = min(maxWorkerCount, s.socketWindow.getSize())
+	}
 	return s.workerCount < maxWorkerCount && s.countSendable() > s.waitingWorkerCount*signedBatchSize &&
 		!s.isBulkBlocked && !s.isDefaultPending() && !s.isEndOfRIBPending()
 }
@@ -154,18 +159,22 @@ func (s *Sender) sendBulkBatch() {
 		s.isBulkBlocked = dequeued == nil && len(s.writes)+s.queue.held.Len() > 0
 	})
 	s.bulkDequeueMutex.Unlock()
+	dequeuedAt := time.Now()
 	if dequeued != nil {
 		background.Run(len(dequeued.signedRoutes)+len(dequeued.items), func() { write = dequeued.encode() })
 	}
 	s.releaseEncoder()
+	encodedAt := time.Now()
 	if write != nil {
 		s.bulkWriteMutex.Lock()
 		s.writeMessages(write.messages, true)
 		s.bulkWriteMutex.Unlock()
 	}
+	writeTime := time.Since(encodedAt)
 	s.changeQueues(func(*rib.ReadTx) {
 		s.workerCount--
 		if write != nil {
+			s.socketWindow.recordBatch(encodedAt.Sub(dequeuedAt), writeTime, background.GetMaxSlotCount())
 			s.finishWrite(write)
 		}
 	})
