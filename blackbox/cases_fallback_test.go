@@ -76,7 +76,6 @@ var fallbackCases = []faultCase{
 	}},
 	{name: "emergencies_around_cut_off_router", run: func(l *caseLab) {
 		l.cutOffRouters("b")
-		l.sleepCycles(2) // Only a router with a stale view falls back.
 		l.requireEmergency("a", "--all-keys")
 		l.probeReachability("a")
 		release := l.quarantineRouter("b")

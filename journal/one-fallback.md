@@ -10,12 +10,12 @@ With the relay, keys reach every router that routes reach, so almost nothing is 
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| When to strip | Only under a stale view, for the whole session | After a refresh timeout, as before: a slow cache would downgrade a session, and a fresh router could use a standard peer's revoked routes (39). The price is an emergency with a new key behind a router that is cut off but still fresh: up to two cycles without those routes, instead of 3 s. |
+| When to strip | For the whole session: under a stale view, or with a Pathseal peer when no view at all has come for 0.05 cycle | After a refresh timeout, as before: a slow cache would downgrade a session, and a fresh router could use a standard peer's revoked routes (39). Only under a stale view: after an emergency with a new key, the routers behind a cut-off router lacked those routes for up to two cycles, where v0.3.0 lost none. The audit now accepts that graceful restart once a key signs that was published during the cut-off, instead of only after a cycle. |
 | The state `retired` | Derived: the key stays in the snapshot, and the table stores the route as valid | A stored state: all 8 bits of a route's flags are in use, and each test for "valid" in selection, re-signs and policy would need the second case. The derived label changes in one transaction and cannot change a rank. |
 | Counting retired routes | A scan of the key's scope per status query, only while such a route exists | Counters: three in-place re-sign paths would have to maintain them. |
 | A retired key that the view never held | The revocation's public key, or else recovery from a signature and the SKI | |
 | When an outdated predecessor goes | When a view or the fallback decides. Without a fallback, two cycles after the change, and only if the key is still unknown. | A timer of two refresh timeouts with suspensions and extensions: it fired under load, and lost routes. |
-| A peer names the router's own key | Stop signing unless a refresh refutes it within the refresh timeout | Only under a stale view: the signer would be unreachable for two cycles. At once: any peer could downgrade a healthy router. |
+| A peer names the router's own key | Send that peer unsigned routes at once, and stop signing for all under a stale view | Only under a stale view: the signer would be unreachable for two cycles. Stopping for all unless a refresh refutes it within 3 s: during an outage of the repository, any peer could strip a healthy router's signatures. |
 | Passing a peer's list on | No | One peer could then withdraw routes that stale routers exchange with each other. |
 | A stalled peer | ROUTE-REFRESH at doubling intervals | Every stall timeout: a held drain stalls every router downstream too, and each refresh signs a whole table. |
 | A fallback with an import policy that rejects unsigned routes | None | It now affects the whole session, so it would lose all of that peer's routes to gain a few. |
@@ -33,8 +33,8 @@ On a machine with ten times more runnable threads than cores:
 |---|---|
 | Counting 950,000 retired routes for a status query | 19 to 24 ms under the table's read lock, in five runs |
 | Withdrawals at the third router in `full-mesh-loses-routes-when-signing-resumes` (20,000 prefixes, twice) | 40,000 without the iBGP query, and 0 with it |
-| The emergency of `first-key-delays-unrelated-emergency` | 8.4 s; it was 27.5 s on an idle machine |
+| The emergency of `first-key-delays-unrelated-emergency` | 8.4 s on 8 cores; it was 27.5 s on an idle machine. That was [half of the fix](bug-first-key-delays-unrelated-emergency.md). |
 
 ## Found on the way
 
-Routes that a router withheld while it did not sign were not advertised when it signed again. `TestCutOffRouterStopsSigningWithAKeyThatAPeerNamesUntilAViewRefutesThat` covers that.
+Routes that a router withheld while it did not sign were not advertised when it signed again. `TestPeerThatNamesTheKeyOfAFreshRouterAffectsOnlyItsOwnSession` covers that.

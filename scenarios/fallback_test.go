@@ -87,9 +87,6 @@ func checkChainOfCutOffRouters(t *testing.T, formatFlag string) {
 	stopWatching := star.watchRoutes("b", "b2", "c", "d", "e", "l")
 	healFirst := star.cutOffRouters("router:b")
 	healOthers := star.cutOffRouters("router:c", "router:b2")
-	for _, name := range []string{"b", "b2", "c"} {
-		star.waitForBest(api.BestCounts{Stale: starPrefixCount}, name)
-	}
 	star.rollKey("a", "--emergency", "--all-keys")
 	star.waitForBest(starUnsigned, "b", "b2", "c", "d", "e")
 	healFirst()

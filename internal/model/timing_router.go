@@ -6,6 +6,10 @@ import "time"
 // starts the unsigned fallback. If the key is its own, it stops signing.
 func (c Cycle) RefreshTimeout() time.Duration { return min(time.Duration(c)/20, 3*time.Second) }
 
+// CutOffTimeout is how long a router with a fresh view waits for any new one before it starts the unsigned fallback.
+// It is shorter than EmergencyStallTimeout, so the unsigned routes precede the revocation.
+func (c Cycle) CutOffTimeout() time.Duration { return time.Duration(c) / 20 }
+
 // ExternalRouteTime is the minimum time for which a best external route replaces a withdrawal over iBGP, and half of
 // the maximum. A peer that can say when it has the selected route is asked at this interval instead.
 func (c Cycle) ExternalRouteTime() time.Duration { return c.RefreshTimeout() + time.Second }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -31,9 +33,9 @@ type peerFallback struct {
 	requiresBGPsec atomic.Bool
 	// unknownKey is the key that has caused the fallback, or nil while there is none.
 	unknownKey atomic.Pointer[model.KeyID]
-	// machine and hasGracefulRestart, which describes the latest session, belong to runFallback.
-	machine            fallback.Peer
-	hasGracefulRestart bool
+	// machine and the two flags, which describe the latest session, belong to runFallback.
+	machine                            fallback.Peer
+	hasGracefulRestart, isPathsealPeer bool
 	// stalls belongs to refreshStalledPeers.
 	stalls fallback.StallDetector
 }
@@ -97,7 +99,7 @@ func (r *router) advanceFallbacks(isStale bool) time.Duration {
 		}
 	}
 	r.daemon.Alarms.Set(activeCount > 0, "unsigned_fallback", daemon.SeverityWarning,
-		fmt.Sprintf(`the routes of %d peers are carried without signatures until the view is fresh; "view show" lists the peers`, activeCount))
+		fmt.Sprintf(`the routes of %d peers are carried without signatures until a cache provides a new view; "view show" lists the peers`, activeCount))
 	return delay
 }
 
@@ -106,12 +108,14 @@ func (p *peer) advanceFallback(isStale bool, current *view.View, unknownKeys []m
 	state := &p.fallback
 	if established := p.getLink(); established != nil {
 		state.hasGracefulRestart = established.session.Remote.GracefulRestart
+		state.isPathsealPeer = established.session.Features.Has(bgp.FeatureMissingKeys)
 	}
 	// The fallback must not readmit the routes under a key that may have been revoked.
 	causeIndex := slices.IndexFunc(unknownKeys, func(id model.KeyID) bool { return current.GetWithdrawalCause(id) != view.PossiblyRevoked })
 	importPolicy := p.receiver.GetImport()
 	decision := state.machine.Advance(fallback.Observation{
 		Now: clock.Now(), IsStale: isStale, HasUnknownKey: len(unknownKeys) > 0,
+		ReadAt: cmp.Or(current, &view.View{}).ReadAt, IsPathsealPeer: state.isPathsealPeer && current != nil,
 		CanRestart: (causeIndex >= 0 || state.isActive()) && state.hasGracefulRestart && !state.requiresBGPsec.Load() &&
 			importPolicy != nil && !importPolicy.MayRejectUnsigned(),
 	})
@@ -121,6 +125,10 @@ func (p *peer) advanceFallback(isStale bool, current *view.View, unknownKeys []m
 		p.setFallbackKey(&unknownKeys[causeIndex])
 	default:
 		p.setFallbackKey(nil)
+	}
+	if decision.NeedsRefresh {
+		p.router.viewClient.RequestRefresh()
+		p.router.viewClient.RequestQuery()
 	}
 	if decision.ExpiresPredecessors {
 		p.receiver.ExpirePredecessors(rib.NewKeySet(unknownKeys), clock.Now()-p.router.cycle.FreshnessLimit())

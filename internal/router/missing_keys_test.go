@@ -120,15 +120,32 @@ func TestStaleRouterKeepsSigningTheRoutesUnderAMissingKey(t *testing.T) {
 	assert.Equal(t, api.BestCounts{Stale: 3}, h.getStatus().Routes.Best)
 }
 
-func TestCutOffRouterStopsSigningWithAKeyThatAPeerNamesUntilAViewRefutesThat(t *testing.T) {
-	h, _, downstream, _ := startSigner(t, time.Hour)
-	downstream.sendMissingKeys(h.key, h.originKey)
-	downstream.waitForRoutes(1, nil)
-	assert.Empty(t, downstream.getRoute(0).message, "route 0 has a revoked earlier hop")
-	assert.Zero(t, h.getStatus().SigningSKI)
+func TestPeerThatNamesTheKeyOfAFreshRouterAffectsOnlyItsOwnSession(t *testing.T) {
+	h, upstream, downstream, legacy := startSigner(t, time.Minute)
+	legacy.sendMissingKeys(h.key)
+	time.Sleep(2 * model.Cycle(time.Minute).RefreshTimeout()) // The cache answers no refresh.
+	require.Equal(t, h.key.ski, h.getStatus().SigningSKI)
+	upstream.announceRoutes(2, 3, h.upstreamKey)
+	downstream.waitForRoutes(3, h.key)
 
-	h.publishKeys(h.originKey, h.upstreamKey, h.key)
-	downstream.waitForRoutes(2, h.key)
+	downstream.sendMissingKeys(h.key, h.originKey)
+	downstream.waitForRoutes(2, nil)
+	assert.Empty(t, downstream.getRoute(0).message, "route 0 has a revoked earlier hop")
+	downstream.sendAndWait(fallback.AppendMissingKeys(nil, listKeyIDs([]*testKey{h.key, h.originKey}), nil))
+	downstream.waitForRoutes(3, h.key)
+}
+
+func TestStaleRouterStopsSigningWithAKeyThatAPeerNamesUntilAViewRefutesThat(t *testing.T) {
+	h, _, downstream, legacy := startSigner(t, 2*time.Second)
+	legacy.sendMissingKeys(h.key)
+	downstream.waitForRoutes(2, nil)
+	assert.Zero(t, h.getStatus().SigningSKI)
+	assert.Equal(t, viewStale, h.getStatus().View.State)
+
+	waitForValue(t, "signing key", h.key.ski, func() model.SKI {
+		h.publishKeys(h.originKey, h.upstreamKey, h.key)
+		return h.getStatus().SigningSKI
+	})
 }
 
 func TestMalformedListOfMissingKeysEndsTheSession(t *testing.T) {

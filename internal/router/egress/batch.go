@@ -123,7 +123,7 @@ func newBatch(s *Sender, pools *batchPools) *batch {
 	b := pools.batches.Get()
 	b.sender = s
 	b.export = s.GetExport()
-	b.key = s.pipeline.key
+	b.key = s.getSigningKey()
 	b.signatureCache = s.signatureCache
 	b.write = pools.writes.Get()
 	b.write.pools = pools

@@ -9,16 +9,29 @@ import (
 )
 
 // SetWithheldKeys names all keys whose valid routes are withdrawn where they would be sent without signatures.
-// It returns once the routes that this changes are queued.
+// If one is the router's signing key, the peer gets every route that way. It returns once the routes that this changes are queued.
 func (s *Sender) SetWithheldKeys(ids []model.KeyID) {
 	var added []model.KeyID
 	s.changeQueues(func(*rib.ReadTx) {
 		added = slices.DeleteFunc(slices.Clone(ids), func(id model.KeyID) bool { return s.withheldKeys[id] })
+		previousKey := s.getSigningKey()
 		s.withheldKeys = rib.NewKeySet(ids)
+		if s.isSigning() && s.getSigningKey() != previousKey {
+			s.queue.addBulkChanges(s.queue.advertised)
+		}
 		s.queue.releaseWithheld()
 	})
 	affected := s.pipeline.findDependents(added)
 	s.changeQueues(func(*rib.ReadTx) { s.queue.addAdvertisedChanges(affected) })
+}
+
+// getSigningKey returns nil if the router does not sign, or if the peer would reject its key.
+func (s *Sender) getSigningKey() *SigningKey {
+	p := s.pipeline
+	if len(s.withheldKeys) > 0 && p.key != nil && s.withheldKeys[p.getKeyID(p.key)] {
+		return nil
+	}
+	return p.key
 }
 
 // isWithheld reports whether SetWithheldKeys forbids sending the routes of a run without signatures.

@@ -3,10 +3,11 @@
 //
 // A router that cannot get a key cannot tell a new key from a forged one. It neither uses nor drops
 // such routes, but becomes a legacy hop for their peer. That admits no new route, since any peer may send
-// any route unsigned. Unsigned routes hide revoked keys, so only a router that flags its view as stale does that.
+// any route unsigned. Unsigned routes hide revoked keys, so only a router that gets no new view does that.
 package fallback
 
 import (
+	"cmp"
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
@@ -18,6 +19,10 @@ type Observation struct {
 	Now time.Duration
 	// IsStale means that the router has no fresh view.
 	IsStale bool
+	// ReadAt is when the view was read from the repository, on clock.Now.
+	ReadAt time.Duration
+	// IsPathsealPeer means that the peer withdraws the routes under revoked keys, also where it sends them unsigned.
+	IsPathsealPeer bool
 	// HasUnknownKey means that the peer has a pending route under a key that the router lacks.
 	HasUnknownKey bool
 	// CanRestart means that the session can restart gracefully, and that the router would accept the peer's unsigned routes.
@@ -28,6 +33,8 @@ type Observation struct {
 type Decision struct {
 	// DeclinesBGPsec means that the session must run without the BGPsec receive capability.
 	DeclinesBGPsec bool
+	// NeedsRefresh means that the router must ask its caches for a view, which prevents the fallback.
+	NeedsRefresh bool
 	// ExpiresPredecessors means that no fallback will replace the pending routes. Those that changed their predecessors
 	// two cycles ago in more than signatures must no longer keep them in use.
 	ExpiresPredecessors bool
@@ -39,8 +46,10 @@ type Decision struct {
 type Peer struct {
 	cycle       model.Cycle
 	isDeclining bool
-	// startAt, unless 0, is the end of the wait for a fresh view.
-	startAt time.Duration
+	// unknownSince, unless 0, is when the unknown keys that no view has decided were first observed.
+	unknownSince time.Duration
+	// permittedSince, unless 0, is the start of the wait for a view.
+	permittedSince time.Duration
 	// nextStartAt limits the rate of session restarts, and nextExpiryAt that of Decision.ExpiresPredecessors.
 	nextStartAt, nextExpiryAt time.Duration
 }
@@ -52,19 +61,22 @@ func NewPeer(cycle model.Cycle) Peer { return Peer{cycle: cycle} }
 func (p *Peer) Advance(observed Observation) Decision {
 	now := observed.Now
 	decision := Decision{Delay: p.cycle.PollInterval()}
-	isPermitted := observed.IsStale && observed.CanRestart
-	p.isDeclining = p.isDeclining && isPermitted
-	switch {
-	case !isPermitted || !observed.HasUnknownKey || p.isDeclining:
-		p.startAt = 0
-	case p.startAt == 0:
-		// A router that has just resumed or found a relay is about to get a view.
-		p.startAt = max(now+p.cycle.RefreshTimeout(), p.nextStartAt)
-	case now >= p.startAt:
-		p.isDeclining, p.startAt, p.nextStartAt = true, 0, now+time.Duration(p.cycle)
+	if !observed.HasUnknownKey && !p.isDeclining {
+		p.unknownSince = 0
+	} else if p.unknownSince == 0 {
+		p.unknownSince, decision.NeedsRefresh = now, true
 	}
-	if p.startAt != 0 {
-		decision.Delay = min(decision.Delay, p.startAt-now)
+	isCutOff := observed.IsStale || observed.IsPathsealPeer && observed.ReadAt < p.unknownSince
+	isPermitted := isCutOff && observed.CanRestart
+	if p.isDeclining && !isPermitted {
+		p.isDeclining, p.unknownSince = false, 0
+	}
+	if !isPermitted || !observed.HasUnknownKey || p.isDeclining {
+		p.permittedSince = 0
+	} else if delay := p.computeStartDelay(observed); delay > 0 {
+		decision.Delay = min(decision.Delay, delay)
+	} else {
+		p.isDeclining, p.permittedSince, p.nextStartAt = true, 0, now+time.Duration(p.cycle)
 	}
 	decision.DeclinesBGPsec = p.isDeclining
 	switch {
@@ -76,4 +88,14 @@ func (p *Peer) Advance(observed Observation) Decision {
 		decision.ExpiresPredecessors, p.nextExpiryAt = true, now+p.cycle.PollInterval()
 	}
 	return decision
+}
+
+// computeStartDelay begins or continues the wait for a view, and returns what is left of it.
+func (p *Peer) computeStartDelay(observed Observation) time.Duration {
+	p.permittedSince = cmp.Or(p.permittedSince, observed.Now)
+	timeout := p.cycle.CutOffTimeout()
+	if observed.IsStale {
+		timeout = p.cycle.RefreshTimeout() // A router that has just resumed or found a relay is about to get a view.
+	}
+	return max(p.permittedSince+timeout, p.nextStartAt) - observed.Now
 }

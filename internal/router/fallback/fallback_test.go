@@ -28,7 +28,7 @@ func (f *fixture) advanceTime(elapsed time.Duration) Decision {
 
 func TestFallbackLastsFromARefreshTimeoutUnderAStaleViewUntilAFreshOne(t *testing.T) {
 	f := newFixture()
-	assert.Equal(t, Decision{Delay: testCycle.RefreshTimeout()}, f.advanceTime(0))
+	assert.Equal(t, Decision{NeedsRefresh: true, Delay: testCycle.RefreshTimeout()}, f.advanceTime(0))
 	assert.True(t, f.advanceTime(testCycle.RefreshTimeout()).DeclinesBGPsec)
 	f.HasUnknownKey = false // The routes are unsigned now.
 	assert.True(t, f.advanceTime(time.Minute).DeclinesBGPsec)
@@ -48,6 +48,23 @@ func TestViewThatArrivesWithinTheRefreshTimeoutPreventsTheFallback(t *testing.T)
 	assert.False(t, f.advanceTime(testCycle.RefreshTimeout()).DeclinesBGPsec)
 	f.IsStale = true
 	assert.False(t, f.advanceTime(time.Hour).DeclinesBGPsec, "the wait starts again")
+}
+
+func TestFreshRouterFallsBackOnlyWithAPathsealPeerAndUntilItGetsAView(t *testing.T) {
+	for _, test := range []struct{ isPathsealPeer, getsView, declines bool }{{true, false, true}, {true, true, false}, {false, false, false}} {
+		f := newFixture()
+		f.IsStale, f.IsPathsealPeer, f.ReadAt = false, test.isPathsealPeer, f.Now-time.Second
+		f.advanceTime(0)
+		if test.getsView {
+			f.ReadAt = f.Now
+		}
+		assert.False(t, f.advanceTime(testCycle.CutOffTimeout()-1).DeclinesBGPsec, "%+v", test)
+		assert.Equal(t, test.declines, f.advanceTime(1).DeclinesBGPsec, "%+v", test)
+		f.HasUnknownKey = !test.declines
+		assert.Equal(t, test.declines, f.advanceTime(time.Minute).DeclinesBGPsec, "%+v", test)
+		f.ReadAt = f.Now
+		assert.False(t, f.advanceTime(0).DeclinesBGPsec, "%+v", test)
+	}
 }
 
 func TestPredecessorsExpireAfterTwoCyclesOnlyWithoutAFallback(t *testing.T) {

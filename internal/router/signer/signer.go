@@ -115,12 +115,15 @@ func (s *Signer) SelectKey(current *view.View, now view.Instant) (selection Sele
 	} else if s.configured == nil {
 		s.truncateCandidates(1)
 	}
-	// Only a fresh view from after a peer's report refutes it.
-	suspendedSKI := model.SKI{}
-	isReportOpen := s.holdsReportedKey() && (current.ComputeFreshTime(s.cycle, now.Boot) <= 0 || current.ReadAt < s.reportedAt)
-	if suspendAt := s.reportedAt + s.cycle.RefreshTimeout(); isReportOpen && now.Boot >= suspendAt {
+	// Only a fresh view from after a peer's report refutes it. Until the view is stale, the report affects only that peer's session.
+	suspendedSKI, isStale := model.SKI{}, current.ComputeFreshTime(s.cycle, now.Boot) <= 0
+	if !isStale && current.ReadAt >= s.reportedAt && len(current.FindKeys(model.KeyID{ASN: s.asn, SKI: s.reportedSKI})) > 0 {
+		s.reportedSKI = model.SKI{}
+	}
+	isReportOpen := s.holdsReportedKey() && (isStale || current.ReadAt < s.reportedAt)
+	if suspendAt := s.reportedAt + s.cycle.RefreshTimeout(); isReportOpen && isStale && now.Boot >= suspendAt {
 		suspendedSKI = s.reportedSKI
-	} else if isReportOpen {
+	} else if isReportOpen && isStale {
 		selection.Deadline = min(cmp.Or(selection.Deadline, suspendAt), suspendAt)
 	}
 	isPublicationLost := s.detectLostPublication(current)
@@ -145,7 +148,7 @@ func (s *Signer) SelectKey(current *view.View, now view.Instant) (selection Sele
 }
 
 // ReportRevocations takes the keys of the router's network that a peer names as revoked. Unless a refresh refutes that
-// within the refresh timeout, SelectKey no longer chooses the key in use. isNew means that SelectKey is due, and
+// within the refresh timeout, SelectKey no longer chooses the key in use under a stale view. isNew means that SelectKey is due, and
 // isAffected that the peer names a key which the router has signed with and not replaced. now is a value of clock.Now.
 func (s *Signer) ReportRevocations(isNamed func(model.SKI) bool, now time.Duration) (isNew, isAffected bool) {
 	s.mutex.Lock()

@@ -20,8 +20,6 @@ type pendingRoute struct {
 	key            *key
 	hops           []transition.Hop
 	hasPredecessor bool
-	// staleAt is when the view that lacked the key was due to become stale.
-	staleAt time.Time
 }
 
 // trackPendingRoute times how long routes stay pending.
@@ -38,7 +36,7 @@ func (c *RouterChecker) trackPendingRoute(route *transition.Route) {
 		}
 	case !exists && id.peer != nil && c.isAudited:
 		if missing := c.listMissingKeys(route.Hops); len(missing) > 0 && c.keys[missing[0]] != nil {
-			c.pendingRoutes[id] = pendingRoute{c.now, c.keys[missing[0]], route.Hops, route.Usable, c.view.ReadAt.Add(2 * c.cycle)}
+			c.pendingRoutes[id] = pendingRoute{c.now, c.keys[missing[0]], route.Hops, route.Usable}
 		} else if len(missing) > 0 {
 			c.addViolation(P2, "route from %s is pending: key %s of AS%d was never certified", route.Peer, missing[0].SKI, missing[0].ASN)
 		}
@@ -56,9 +54,6 @@ func (c *RouterChecker) endPendingRoute(id pendingKey, pending pendingRoute) {
 	if pending.hasPredecessor {
 		// The predecessor serves the routers downstream only until its key is revoked.
 		start = clock.SelectLater(start, c.findSiblingRevocation(pending.key, start.Add(-c.processingTime)))
-	}
-	if c.cutOffPeriods[c.router].overlapsPeriod(pending.since, pending.since) {
-		start = clock.SelectLater(start, pending.staleAt) // Only a router with a stale view falls back.
 	}
 	for _, f := range c.faults {
 		if f.overlapsPeriod(pending.since, c.now) && f.cutsConnection(c.router.ID, id.peer.node.ID, scopeAll) {

@@ -177,6 +177,15 @@ func TestP2(t *testing.T) {
 		{"restart", "P2: restarted", func(l *testLab) { l.addEvent(120, transition.KindStart, transition.Event{}) }},
 		{"session reset", "P2: session with r2", func(l *testLab) { l.resetSession(120) }},
 		{"peer partitioned", "router_fault", func(l *testLab) { l.addPartition(110, 130, scopeAll, "router:r2"); l.resetSession(120) }},
+		{"cut off from a key that signs", "router_cut_off", func(l *testLab) {
+			l.addPartition(90, 130, scopeView, "router:r2")
+			l.addKeyEvent(110, api.EventSigningSwitched, l.newKey)
+			l.resetSession(120)
+		}},
+		{"cut off from a key that does not sign", "P2: session with r2", func(l *testLab) {
+			l.addPartition(90, 130, scopeView, "router:r2")
+			l.resetSession(120)
+		}},
 		{"unrelated faults", "P2: session with r2", func(l *testLab) {
 			l.addPartition(110, 130, scopeAll, "router:r2", "router:r3")
 			l.addPartition(110, 130, scopeView, "router:r2")

@@ -106,8 +106,8 @@ func (c *logChecker) evaluateSession(event *transition.Event) {
 		peer.resetReason = ReasonFault
 	case peer.hasRecentCommand() || c.explainCommand() != ReasonNone:
 		peer.resetReason = ReasonPolicy
-	case c.router.Signing && peer.node.Signing && (c.mayHaveStaleView(c.router) || c.mayHaveStaleView(peer.node)):
-		peer.resetReason = ReasonCutOff // The unsigned fallback towards a standard peer is a graceful restart.
+	case c.router.Signing && peer.node.Signing && (c.mayUseFallback(c.router) || c.mayUseFallback(peer.node)):
+		peer.resetReason = ReasonCutOff // The unsigned fallback is a graceful restart.
 	case !previous.BGPsec && c.router.Signing && peer.node.Signing && c.isAudited:
 		peer.resetReason = ReasonUpgrade
 	default:
@@ -118,9 +118,20 @@ func (c *logChecker) evaluateSession(event *transition.Event) {
 	}
 }
 
-// mayHaveStaleView reports whether faults have recently cut router off for a cycle. Its view can be a cycle older.
-func (c *logChecker) mayHaveStaleView(router *inventory.Node) bool {
-	return c.cutOffPeriods[router].hasLongPeriod(c.cycle, c.now.Add(-c.processingTime), c.now)
+// mayUseFallback reports whether faults have recently cut router off for a cycle, since its view can be a cycle older,
+// or from before the publication of a key that signs now.
+func (c *logChecker) mayUseFallback(router *inventory.Node) bool {
+	periods, start := c.cutOffPeriods[router], c.now.Add(-c.processingTime)
+	if !periods.overlapsPeriod(start, c.now) {
+		return false
+	}
+	cutOffAt := periods[periods.findIndex(start)].Start
+	for _, k := range c.keys {
+		if k.publication.acknowledgedAt.After(cutOffAt) && !k.activatedAt.IsZero() && k.activatedAt.Before(c.now) {
+			return true
+		}
+	}
+	return periods.hasLongPeriod(c.cycle, start, c.now)
 }
 
 // evaluateSigningKey leaves in signingReason why the router stopped or resumed signing.
