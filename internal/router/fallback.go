@@ -99,7 +99,7 @@ func (r *router) advanceFallbacks(isStale bool) time.Duration {
 		}
 	}
 	r.daemon.Alarms.Set(activeCount > 0, "unsigned_fallback", daemon.SeverityWarning,
-		fmt.Sprintf(`the routes of %d peers are carried without signatures until a cache provides a new view; "view show" lists the peers`, activeCount))
+		fmt.Sprintf(`the routes of %d peers are carried without signatures until a new view arrives; "view show" lists the peers`, activeCount))
 	return delay
 }
 
