@@ -32,6 +32,8 @@ type Request struct {
 	RequestedAt time.Time `json:"requested_at,omitzero"`
 	Reason      string    `json:"reason,omitempty"`
 	SuspectedAt time.Time `json:"suspected_at,omitzero"`
+	// AgeSeconds is how long the sender has searched for the replicas. It stands in for a zero SuspectedAt.
+	AgeSeconds float64 `json:"age_seconds,omitempty"`
 }
 
 // Signature holds the results of identity.Credentials.Sign.

@@ -8,6 +8,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/revocation"
 )
 
 type memberKey struct {
@@ -94,9 +95,11 @@ func isSeparateEmergency(key *ledger.Key, entry *Entry, rollovers []rollover, no
 	revokedAt := cmp.Or(key.ReportedStolenAt, clock.SelectEarliestSet(key.Revocation.At, key.CauseChangedAt))
 	return key.Cause == ledger.CauseFederation || !slices.ContainsFunc(rollovers, func(r rollover) bool {
 		// A revocation that the rollover has recorded with its own suspicion can have an earlier time, or one from another clock.
-		followsRequest := !revokedAt.Before(r.Request.At) ||
-			key.Revocation.Position > r.Request.Position && key.Revocation.SuspectedAt.Equal(r.Request.SuspectedAt)
-		isPart := followsRequest && !entry.StartedAt.Before(r.GetStart()) && (!r.Finish.IsSet() || !r.Finish.At.Before(revokedAt))
+		// One that comes from a record has truncated times.
+		truncate := revocation.TruncateTime
+		followsRequest := !revokedAt.Before(truncate(r.Request.At)) ||
+			key.Revocation.Position > r.Request.Position && truncate(key.Revocation.SuspectedAt).Equal(truncate(r.Request.SuspectedAt))
+		isPart := followsRequest && !entry.StartedAt.Before(truncate(r.GetStart())) && (!r.Finish.IsSet() || !r.Finish.At.Before(revokedAt))
 		endsLater := cmp.Or(entry.EndedAt, now).After(cmp.Or(r.entry.EndedAt, now))
 		return isPart && (!endsLater || !isExceeded)
 	})

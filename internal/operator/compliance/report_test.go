@@ -178,3 +178,13 @@ func TestEmergencyOfARenamedRouterHasOneRow(t *testing.T) {
 	summary.Keys[0].ReportedStolenAt = summary.Emergencies[0].Request.At
 	require.Len(t, listEmergencies(&summary), 1, "the emergency reported the retired key of the former name")
 }
+
+func TestStandbyThatAnEmergencyRevokedByARecordHasNoRow(t *testing.T) {
+	summary := newSummary()
+	summary.Emergencies[0].Request.SuspectedAt = getDay(24).Add(time.Microsecond)
+	standby := &summary.Keys[2]
+	standby.Revocation, standby.Cause, standby.WithdrawnAt = newDecision(25.01), ledger.CauseEmergency, getDay(25.01)
+	standby.Revocation.SuspectedAt = getDay(24) // A record has whole milliseconds.
+	summary.Keys[0].Revocation.SuspectedAt = summary.Emergencies[0].Request.SuspectedAt
+	require.Len(t, BuildReport(summary, time.Time{}, time.Time{}).Emergencies, 1)
+}

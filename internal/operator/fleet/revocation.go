@@ -105,6 +105,7 @@ func (f *Fleet) revokeAtCA(
 func (f *Fleet) revokeAtReplicas(
 	ctx context.Context, request api.KeyRevocation, isAsFederation bool, owners chan uint32,
 ) (receipt revocation.Receipt, err error) {
+	startedAt := time.Now()
 	credentials, err := f.GetCredentials()
 	if f.GetMemberCredentials != nil && !isAsFederation {
 		credentials, err = f.findOwnerCredentials(ctx, request.SKI, owners)
@@ -123,7 +124,11 @@ func (f *Fleet) revokeAtReplicas(
 	}
 	client := publication.NewClient(credentials, replicas, repositoryCycle)
 	defer client.Close()
-	return client.RevokeKey(ctx, revocation.Request{SKI: request.SKI, Reason: request.Reason, SuspectedAt: request.SuspectedAt})
+	sent := revocation.Request{SKI: request.SKI, Reason: request.Reason, SuspectedAt: request.SuspectedAt}
+	if age := time.Since(startedAt); age >= minRequestAge {
+		sent.AgeSeconds = age.Seconds()
+	}
+	return client.RevokeKey(ctx, sent)
 }
 
 // findOwnerCredentials asks the ledger whose the key is, unless its CA is found first.

@@ -7,6 +7,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/revocation"
@@ -60,10 +61,11 @@ func newJustification(caller identity.Identity, request revocation.Request, now 
 		return nil, httpapi.Errorf(http.StatusBadRequest, "reason or actor is invalid: %w", err)
 	}
 	writer := ledger.Writer{Identity: caller.String(), Member: caller.ASN, IsCA: caller.Role == identity.RoleCA}
+	resolved := api.Justification{SuspectedAt: request.SuspectedAt, AgeSeconds: request.AgeSeconds}.ResolveAge(now)
 	return &revocation.Justification{
 		IsByFederation: caller.IsFederation(), Actor: writer.SelectActor(request.Actor), Reason: request.Reason,
 		RequestedAt: revocation.TruncateTime(clock.SelectEarliestSet(request.RequestedAt, now)),
-		SuspectedAt: revocation.TruncateTime(request.SuspectedAt),
+		SuspectedAt: revocation.TruncateTime(resolved.SuspectedAt),
 	}, nil
 }
 
