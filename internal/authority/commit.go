@@ -79,6 +79,7 @@ type Commit struct {
 	// Operator is the TLS identity for which the repository wrote this commit, which is then unsigned.
 	Operator string
 	// ReplayOf, unless it is zero, is the origin of a decision that this commit repeats. That shared the log up to revision ReplayBase.
+	// A commit from an outbox is the first with its origin, and ReplayBase is its own revision.
 	ReplayOf   Hash
 	ReplayBase uint64
 

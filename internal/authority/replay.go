@@ -30,15 +30,20 @@ func ApplyCommits[State any](fold Fold[State], state State, sequence []*Commit) 
 }
 
 // SelectReplayEvents returns those of lost, which were decided on top of revision base, that no commit of chain has overtaken.
-// A decision that the fork has too, or that was replayed with an earlier base, overtakes nothing. If chain no longer has every commit
-// since base, each subject may have changed.
-func SelectReplayEvents[State any](fold Fold[State], chain Chain, base uint64, lost []Event) (selected []Event, err error) {
+// A decision that the fork has too, that was replayed with an earlier base, or whose origin is in predecessors overtakes nothing.
+// If chain no longer has every commit since base, each subject may have changed.
+func SelectReplayEvents[State any](
+	fold Fold[State], chain Chain, base uint64, lost []Event, predecessors ...Hash,
+) (selected []Event, err error) {
 	links := chain.ListLinksAfter(base)
 	if len(links) > 0 && links[0].Revision > base+1 {
 		return slices.DeleteFunc(slices.Clone(lost), func(event Event) bool { return fold.GetSubject(event) != "" }), nil
 	}
 	commits := make([]*Commit, len(links))
 	isEarlier := map[Hash]bool{}
+	for _, origin := range predecessors {
+		isEarlier[origin] = true
+	}
 	for index, link := range links {
 		if commits[index], _, err = DecodeCommit(link.Content); err != nil {
 			return nil, err
@@ -69,6 +74,24 @@ func SelectReplayEvents[State any](fold Fold[State], chain Chain, base uint64, l
 		}
 	}
 	return selected, nil
+}
+
+// FindBase returns the last revision that c shares with a copy whose head had revision, hash and origin. If a recovery has lost that
+// head, its replay names the fork. Without a replay the fork is unknown, and the result is 0.
+func (c Chain) FindBase(revision uint64, hash, origin Hash) (uint64, error) {
+	if !c.GetHead().LacksCommit(revision, hash) {
+		return revision, nil
+	}
+	for _, link := range slices.Backward(c.Links) {
+		if link.ReplayOf == origin {
+			replay, _, err := DecodeCommit(link.Content)
+			if err != nil {
+				return 0, err
+			}
+			return min(replay.ReplayBase, revision), nil
+		}
+	}
+	return 0, nil
 }
 
 // DecodeFirstForked returns the first of c.Forked, and whether a trusted key has signed it or one of its descendants.

@@ -56,7 +56,7 @@ type logCopy[State any] struct {
 	shown  View[State]
 	// changed closes when shown gets another head or epoch.
 	changed   chan struct{}
-	shownHash authority.Hash
+	shownHead authority.Link
 }
 
 // trustAnyKey is for commits that have been verified before, or that this process has signed.
@@ -135,11 +135,21 @@ func (c *logCopy[State]) setSnapshot(next *snapshot[State]) {
 	if len(next.chain.Forked) > 0 {
 		return // The state lacks decisions until their replay.
 	}
-	if next.chain.GetHash() != c.shownHash || next.view.Epoch != c.shown.Epoch {
+	if next.chain.GetHash() != c.shownHead.Hash || next.view.Epoch != c.shown.Epoch {
 		close(c.changed)
 		c.changed = make(chan struct{})
 	}
-	c.shown, c.shownHash = next.view, next.chain.GetHash()
+	c.shown, c.shownHead = next.view, authority.Link{}
+	if links := next.chain.Links; len(links) > 0 {
+		c.shownHead = links[len(links)-1]
+	}
+}
+
+// getShownHead returns the last commit of the view, or the zero Link.
+func (c *logCopy[State]) getShownHead() authority.Link {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.shownHead
 }
 
 // replaceSnapshot stores next, and appends links to the file or replaces its content with them.

@@ -265,18 +265,20 @@ func (l *Log[State]) buildReplay(base *snapshot[State]) (Change[State], error) {
 	if base.chain.HasOrigin(forked.GetOrigin()) {
 		events = nil
 	}
-	return l.rebaseEvents(base, forked.GetOrigin(), forked.Base, events)
+	change, err := l.rebaseEvents(base, forked.Base, events)
+	change.replayOf, change.replayBase = forked.GetOrigin(), forked.Base
+	return change, err
 }
 
 func (l *Log[State]) rebaseEvents(
-	base *snapshot[State], source authority.Hash, revision uint64, events []authority.Event,
+	base *snapshot[State], revision uint64, events []authority.Event, predecessors ...authority.Hash,
 ) (Change[State], error) {
-	selected, err := authority.SelectReplayEvents(l.options.Fold, base.chain, revision, events)
+	selected, err := authority.SelectReplayEvents(l.options.Fold, base.chain, revision, events, predecessors...)
 	if err == nil && len(selected) < len(events) {
 		l.options.Logger.Warn("replay skips events whose subjects have changed since", "log", l.options.ID.String(),
 			"revision", revision, "count", len(events)-len(selected), "first_kind", events[0].Kind)
 	}
-	return Change[State]{Events: selected, WithoutLease: true, isForced: true, replayOf: source, replayBase: revision}, err
+	return Change[State]{Events: selected, WithoutLease: true, isForced: true}, err
 }
 
 // buildMaintenance writes a checkpoint once it is due, and lets the current key sign the head.

@@ -28,9 +28,13 @@ type outboxFile struct {
 	Version int `json:"version"`
 	// Nonce distinguishes equal requests, because the file's hash identifies its commit.
 	Nonce string `json:"nonce"`
-	// Base is the revision of the copy at the decision.
-	Base   uint64            `json:"base"`
-	Events []authority.Event `json:"events"`
+	// Base, BaseHash and BaseOrigin identify the head of the copy at the decision. A recovery can reuse its revision.
+	Base       uint64         `json:"base"`
+	BaseHash   authority.Hash `json:"base_hash,omitzero"`
+	BaseOrigin authority.Hash `json:"base_origin,omitzero"`
+	// Predecessors are the hashes of the files that the outbox had then. Their commits are no conflict.
+	Predecessors []authority.Hash  `json:"predecessors,omitempty"`
+	Events       []authority.Event `json:"events"`
 }
 
 func (l *Log[State]) getOutboxPrefix() string {
@@ -60,7 +64,16 @@ func (l *Log[State]) Enqueue(events ...authority.Event) error {
 	if l.options.Directory == "" {
 		return errors.New("a log without a directory has no outbox")
 	}
-	content, err := json.Marshal(outboxFile{outboxVersion, rand.Text(), l.GetView().Revision, events})
+	var predecessors []authority.Hash
+	err := l.visitOutbox(func(_ string, hash authority.Hash, _ *outboxFile) error {
+		predecessors = append(predecessors, hash)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	head := l.copy.getShownHead() // It follows the commit of each file that was removed before the visit.
+	content, err := json.Marshal(outboxFile{outboxVersion, rand.Text(), head.Revision, head.Hash, head.GetOrigin(), predecessors, events})
 	if err != nil {
 		return err
 	}
@@ -121,7 +134,13 @@ func (l *Log[State]) drainOutbox(ctx context.Context) error {
 			if base.chain.HasOrigin(hash) {
 				return Change[State]{}, nil
 			}
-			return l.rebaseEvents(base, hash, queued.Base, queued.Events)
+			revision, err := base.chain.FindBase(queued.Base, queued.BaseHash, queued.BaseOrigin)
+			if err != nil {
+				return Change[State]{}, err
+			}
+			change, err := l.rebaseEvents(base, revision, queued.Events, queued.Predecessors...)
+			change.replayOf, change.replayBase = hash, base.view.Revision+1
+			return change, err
 		})
 		if err == nil {
 			err = os.Remove(path)
