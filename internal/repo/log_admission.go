@@ -82,6 +82,21 @@ func (s *state) isReplacementRestored(asn uint32, ski model.SKI, now time.Time) 
 	return len(entries) > 0 && entries[0].Imported && now.Sub(entries[0].Time) < restoredKeyPeriod
 }
 
+// checkUnsignedPush returns nil if a cache may push the unsigned commit, which no signature covers. A cache could have invented it,
+// so it merges only within restoredKeyPeriod of a later recovery. After a rollback it waits for that recovery, with status 425.
+func (s *state) checkUnsignedPush(commit *authority.Commit, now time.Time) error {
+	recoveredAt := time.UnixMilli(int64(s.Position.Epoch))
+	switch {
+	case !s.Ledger.HasRecovery() || commit.Time.After(recoveredAt.Add(ledger.MaxClockLead)):
+		return httpapi.Errorf(http.StatusTooEarly,
+			"revision %d of %s is unsigned, and no 'repo recover' has followed it", commit.Revision, commit.Log)
+	case now.Sub(recoveredAt) >= restoredKeyPeriod:
+		return httpapi.Errorf(http.StatusForbidden,
+			"revision %d of %s is unsigned, and the last recovery is over %s old", commit.Revision, commit.Log, restoredKeyPeriod)
+	}
+	return nil
+}
+
 // admitEvents returns the ledger's part of events, as a command that also fails if the ledger changes for the writer's member.
 // The log's revision has ordered the events, so none is refused for its Basis.
 func (s *state) admitEvents(

@@ -37,10 +37,15 @@ func (r *replica) mergeTrust(ctx context.Context, held api.Trust) error {
 	})
 }
 
-func (r *replica) mergeLog(ctx context.Context, v *validator, push api.LogPush) (result api.LogPushResult, err error) {
+// mergeLog applies checkUnsignedPush if isFromCache, because every other holder could have written an unsigned commit itself.
+func (r *replica) mergeLog(ctx context.Context, v *validator, push api.LogPush, isFromCache bool) (result api.LogPushResult, err error) {
 	commits, sequence, err := authority.DecodeSequence(push.Log, push.Commits)
 	if err != nil {
 		return result, httpapi.Errorf(http.StatusBadRequest, "%w", err)
+	}
+	signedCount := len(commits)
+	for isFromCache && signedCount > 0 && commits[signedCount-1].Operator != "" {
+		signedCount--
 	}
 	for isMerged := false; !isMerged && err == nil; {
 		_, err = r.commitCommand(ctx, func(current *state) (*command, error) {
@@ -48,7 +53,15 @@ func (r *replica) mergeLog(ctx context.Context, v *validator, push api.LogPush) 
 			if err != nil {
 				return nil, err
 			}
-			proposal, err := current.buildLogMerge(issuers, push.Log, commits, sequence, r.clock.GetTime())
+			now := r.clock.GetTime()
+			proposal, err := current.buildLogMerge(issuers, push.Log, commits[:signedCount], sequence[:signedCount], now)
+			if proposal == nil && err == nil && signedCount < len(commits) {
+				if proposal, err = current.buildLogMerge(issuers, push.Log, commits, sequence, now); proposal != nil {
+					if err = current.checkUnsignedPush(commits[len(commits)-1], now); err != nil {
+						proposal = nil
+					}
+				}
+			}
 			result, isMerged = api.LogPushResult{Epoch: current.Position.Epoch}, proposal == nil
 			if httpapi.GetStatus(err) == http.StatusForbidden {
 				result.Refusal, err = err.Error(), nil

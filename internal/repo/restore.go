@@ -102,7 +102,7 @@ func (r *replica) restoreState(ctx context.Context, superseded *state) error {
 		for _, sequence := range owner.Log.Chain.ListSequences() {
 			merges = append(merges, func() error {
 				id := authority.ID{ASN: asn, Enrolment: owner.Log.Enrolment}
-				_, err := r.mergeLog(ctx, v, api.LogPush{Log: id, Commits: authority.ListContents(sequence, math.MaxInt)})
+				_, err := r.mergeLog(ctx, v, api.LogPush{Log: id, Commits: authority.ListContents(sequence, math.MaxInt)}, false)
 				return err
 			})
 		}

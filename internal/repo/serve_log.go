@@ -86,7 +86,7 @@ func (s *writeServer) pushLog(request *http.Request) (api.LogPushResult, error) 
 	if err != nil {
 		return api.LogPushResult{}, err
 	}
-	return s.replica.mergeLog(request.Context(), &s.validator, push)
+	return s.replica.mergeLog(request.Context(), &s.validator, push, caller.Role == identity.RoleCache)
 }
 
 // getLogIssuers is getIssuers for a request that needs the logs.
