@@ -5,6 +5,8 @@ SIMULATE ?=
 # The commit of release v0.3.0.
 PREVIOUS_RELEASE := 8ca1e4a
 PREVIOUS_BINARY := .tools/$(PREVIOUS_RELEASE)/pathseal
+# The releases whose stored files no fixture covers. 8d20c4c precedes v0.3.0.
+STORED_BINARIES := .tools/8d20c4c/pathseal $(PREVIOUS_BINARY)
 
 export CGO_ENABLED := 0
 
@@ -34,16 +36,17 @@ interop: build ## Test against BIRD, FRR, rpki-client and others (needs Debian 1
 	go test -tags interop -count 1 -timeout 30m -v ./interop
 
 upgrade known-issues: export PATHSEAL_PREVIOUS_BINARY := $(CURDIR)/$(PREVIOUS_BINARY)
-upgrade: build $(PREVIOUS_BINARY) ## Upgrade running nodes from the previous release (needs the git history and Debian 12)
+upgrade: export PATHSEAL_STORED_BINARIES := $(abspath $(STORED_BINARIES))
+upgrade: build $(STORED_BINARIES) ## Upgrade running nodes from the previous release (needs the git history and Debian 12)
 	interop/unpack-tools.sh
-	go test -tags interop -count 1 -timeout 30m -v -run 'RollingUpgrade|TwoReleases' ./scenarios/upgrade ./internal/repo ./interop
+	go test -tags interop -count 1 -timeout 30m -v -run 'RollingUpgrade|TwoReleases|StoppedFederation' ./scenarios/upgrade ./internal/repo ./interop
 
 known-issues: build $(PREVIOUS_BINARY) ## Check that each known issue still shows (needs root and the programs that .ci/run installs)
 	interop/unpack-tools.sh
 	go test -tags knownissues -count 1 -timeout 3h -parallel $$((($$(nproc) + 1) / 2)) -v ./knownissues
 
-$(PREVIOUS_BINARY):
-	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $(PREVIOUS_RELEASE) | tar -x -C "$$source" && \
+$(STORED_BINARIES):
+	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $(notdir $(@D)) | tar -x -C "$$source" && \
 		go build -C "$$source" -trimpath -o "$(CURDIR)/$@" ./cmd/pathseal
 
 race: ## Run the short tests under the race detector (needs a C compiler)

@@ -52,8 +52,11 @@ type interruption struct {
 }
 
 func startPreviousRelease(t *testing.T, initFlags ...string) *fabric {
-	f := &fabric{t: t, previousBinary: testutil.GetPreviousBinary(t), workingDirectory: t.TempDir(),
-		interruptedCounts: map[interruption]int{}}
+	return startRelease(t, testutil.GetPreviousBinary(t), initFlags...)
+}
+
+func startRelease(t *testing.T, binary string, initFlags ...string) *fabric {
+	f := &fabric{t: t, previousBinary: binary, workingDirectory: t.TempDir(), interruptedCounts: map[interruption]int{}}
 	f.Inventory = labtest.InitLabWithBinary(t, f.previousBinary,
 		append([]string{"--topology", "../topology", "--cycle", cycle.String(), "--hold-time", "30s"}, initFlags...)...)
 	f.supervisor = supervisor.NewClient(f.Inventory)

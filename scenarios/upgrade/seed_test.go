@@ -21,22 +21,13 @@ func TestRollingUpgradeOfACABeforeTheReplicasKeepsItsState(t *testing.T) {
 	t.Parallel()
 	f := startPreviousRelease(t, "--standby-cas", "--roas")
 	first, successor := f.FindNode("ca:64502"), f.FindNode("ca:64502-standby")
-	countROAs := func() int {
-		var status api.ValidationStatus
-		require.NoError(t, f.Get(t.Context(), f.FindNode("cache:64500"), api.PathCacheStatus, &status))
-		return status.ROACount
-	}
-	takeLease := func(node *inventory.Node) {
-		testutil.WaitForSuccess(t, 2*cycle, func() error { return f.Post(t.Context(), node, api.PathLease, nil, nil) })
-		testutil.WaitForSuccess(t, cycle, func() error { return f.Get(t.Context(), node, api.PathKeys, nil) })
-	}
-	expectedCount := countROAs()
+	expectedCount := f.countROAs()
 	addROA := func(node *inventory.Node, prefix string) {
 		path := f.ResolvePath(node.ConfigFile)
 		require.NoError(t, os.WriteFile(path, fmt.Appendf(testutil.Must(os.ReadFile(path)), "\n[[roa]]\nprefix = '%s'\n", prefix), 0o600))
 		require.NoError(t, f.Post(t.Context(), node, daemon.ReloadPath, nil, nil))
 		expectedCount++
-		testutil.WaitUntil(t, cycle, "the ROA of "+prefix+" is published", func() bool { return countROAs() == expectedCount })
+		testutil.WaitUntil(t, cycle, "the ROA of "+prefix+" is published", func() bool { return f.countROAs() == expectedCount })
 	}
 	// checkState rolls the key, whose publication would carry any change of the ROAs.
 	checkState := func(flags ...string) {
@@ -45,19 +36,19 @@ func TestRollingUpgradeOfACABeforeTheReplicasKeepsItsState(t *testing.T) {
 		var freeze api.Freeze
 		require.NoError(t, f.Get(t.Context(), successor, api.PathFreeze, &freeze))
 		require.True(t, freeze.Frozen)
-		require.Equal(t, expectedCount, countROAs())
+		require.Equal(t, expectedCount, f.countROAs())
 	}
 
-	takeLease(first)
+	f.takeLease(first)
 	addROA(first, "10.2.0.128/25")
 	f.stopNode(successor)()
 	f.stopNode(first)
-	takeLease(successor)
+	f.takeLease(successor)
 	addROA(successor, "10.2.0.0/25")
 	require.NoError(t, f.Post(t.Context(), successor, api.PathFreeze, api.Freeze{Frozen: true}, nil))
 	checkState("--emergency")
 	f.stopNode(successor)()
-	takeLease(successor)
+	f.takeLease(successor)
 	checkState()
 
 	for _, replica := range f.ListNodes(identity.RoleRepo) {
@@ -70,6 +61,6 @@ func TestRollingUpgradeOfACABeforeTheReplicasKeepsItsState(t *testing.T) {
 	start := f.stopNode(successor)
 	require.NoError(t, os.RemoveAll(f.ResolvePath(successor.DataDirectory)))
 	start()
-	takeLease(successor)
+	f.takeLease(successor)
 	checkState("--emergency")
 }

@@ -42,6 +42,8 @@ func TestDeploymentGuide(t *testing.T) {
 	for name, script := range map[string]string{
 		"current": labtest.ExtractScript(t, manualDirectory+"deployment.md", ""),
 		"v0.1.0":  string(testutil.Must(os.ReadFile("testdata/deployment-v0.1.0.txt"))),
+		"v0.2.0":  string(testutil.Must(os.ReadFile("testdata/deployment-v0.2.0.txt"))),
+		"v0.3.0":  string(testutil.Must(os.ReadFile("testdata/deployment-v0.3.0.txt"))),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
