@@ -24,3 +24,6 @@ before each delivery would stop emergencies in an outage. A mark of a clean stop
 The CA now rewrites `undelivered.stamp` before each delivery and stores that file's change time, which a copy cannot keep, beside the list of
 undelivered keys. If the two agree, the state is not a restored file and the standby stays. A block-level snapshot keeps the change time, so it
 is recognized only if the repository has a later record. Test: `TestStandbyKeySurvivesARestartWithItsRouterUnlessTheDiskIsACopy`.
+
+That remainder is open, and `knownissues/scripts/disk-snapshots-deliver-key-again` shows it. After such a restore every disk is bit for bit that of a
+power cut before the delivery, so no rule can replace the standby in one case and keep it in the other.

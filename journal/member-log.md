@@ -43,3 +43,6 @@ the publication to reach Pathseal routers, so the emergency now waits up to 0.1 
 
 **What failed.** Calling a router only at its enrolled address. Each CA of a lab reaches a router through its own proxy, as hosts in different
 management networks do, so every standby raised the alarm and used the other host's path. The file's address comes first again, and the log's is the fallback.
+
+Forgetting the routers of an earlier enrolment brought back an invented quarantine: a router with revoked certificates but no record counted as quarantined.
+That guess now needs a member without any record (`TestRouterThatANewEnrolmentAddsLaterIsNotQuarantined`).

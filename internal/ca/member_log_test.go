@@ -228,16 +228,40 @@ func TestRolloverEnrolsADecommissionedRouterThatTheFileLists(t *testing.T) {
 	f.waitUntilIdle()
 }
 
+// enrolMemberAgain stops the CA, and certifies a new key for it.
+func (f *fixture) enrolMemberAgain() {
+	f.member.stopDaemon()
+	require.NoError(f.t, os.Remove(f.memberSettings.KeyFile.String()))
+	require.NoError(f.t, os.Remove(f.memberSettings.CertificateFile.String()))
+	request := testutil.Must(ca.CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
+	f.installCertificate(testutil.Must(f.anchor.CertifyMember(request, testASN, []netip.Prefix{testPrefix})))
+}
+
+func TestRouterThatANewEnrolmentAddsLaterIsNotQuarantined(t *testing.T) {
+	f := startFixture(t, 2, nil)
+	routers := f.memberSettings.Routers
+	f.runRollover(api.RolloverRequest{Router: "r2"}, api.PhaseDone)
+	earlierSKI := f.fabric.getStatus("r2").DeliveredSKI
+	f.enrolMemberAgain()
+	f.memberSettings.Routers = routers[:1]
+	f.restartMember(false)
+	f.runRollover(api.RolloverRequest{Router: "r1"}, api.PhaseDone)
+	f.memberSettings.Routers = routers
+	f.restartMember(false)
+	f.waitUntil("r2 has a new key", func() bool {
+		for _, status := range queryMember[[]api.RolloverStatus](f, api.PathRollovers) {
+			require.False(t, status.Quarantined, status.Router)
+		}
+		return f.fabric.getStatus("r2").DeliveredSKI != earlierSKI
+	})
+}
+
 func TestNewEnrolmentInheritsNoRouterROAOrFreeze(t *testing.T) {
 	f := startFixture(t, 2, func(settings *ca.Config) { settings.ROAs = []ca.ROAConfig{{Prefix: specificPrefix}} })
 	routers := f.memberSettings.Routers
 	f.memberSettings.Routers, f.memberSettings.Freeze = routers[1:], true
 	require.NoError(t, f.reloadMember())
-	f.member.stopDaemon()
-	require.NoError(t, os.Remove(f.memberSettings.KeyFile.String()))
-	require.NoError(t, os.Remove(f.memberSettings.CertificateFile.String()))
-	request := testutil.Must(ca.CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
-	f.installCertificate(testutil.Must(f.anchor.CertifyMember(request, testASN, []netip.Prefix{testPrefix})))
+	f.enrolMemberAgain()
 	f.memberSettings.Routers, f.memberSettings.Freeze = routers[:1], false
 	f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}}
 	f.restartMember(false)

@@ -64,8 +64,8 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 	defer client.Close()
 	cycle := m.Settings.Cycle.Duration()
 	backOff := retry.NewBackOff(computeMaxRetryDelay(cycle))
-	callRouter := func(ctx context.Context) (routerRequest, api.SigningKeyStatus, error) {
-		ctx, cancel := context.WithTimeout(ctx, computeCallTimeout(cycle))
+	callRouter := func(ctx context.Context, timeout time.Duration) (routerRequest, api.SigningKeyStatus, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		request := link.requests.loadValue()
 		status, err := client.applyRequest(ctx, request, m.Lease.GetLease())
@@ -80,17 +80,21 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 		var request routerRequest
 		var status api.SigningKeyStatus
 		var err error
+		timeout, hasFallback := computeCallTimeout(cycle), link.enrolledAddress != "" && (isFirstCall || isEnrolledReachable)
 		if client.address == link.settings.Address {
-			request, status, err = callRouter(ctx)
+			if hasFallback { // An emergency waits for the result of both calls.
+				timeout = max(timeout/2, minCallTimeout)
+			}
+			request, status, err = callRouter(ctx, timeout)
 		}
-		if err != nil && link.enrolledAddress != "" && (isFirstCall || isEnrolledReachable) {
+		if err != nil && hasFallback {
 			client.address, client.status, previous = link.enrolledAddress, nil, nil
 			fallbackContext = m.startRouterProbe(ctx, link.settings)
 		}
 		isFallback, addressContext := client.address != link.settings.Address, ctx
 		if isFallback {
 			addressContext = fallbackContext
-			request, status, err = callRouter(fallbackContext)
+			request, status, err = callRouter(fallbackContext, timeout)
 			if fallbackContext.Err() != nil {
 				client.address, client.status = link.settings.Address, nil
 				continue
@@ -125,8 +129,10 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 	}
 }
 
+const minCallTimeout = 2 * time.Second
+
 func computeCallTimeout(cycle time.Duration) time.Duration {
-	return min(max(cycle/2, 2*time.Second), 10*time.Second)
+	return min(max(cycle/2, minCallTimeout), 10*time.Second)
 }
 
 // startRouterProbe returns a child of ctx that ends once the router answers at settings.Address.

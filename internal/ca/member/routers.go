@@ -198,7 +198,7 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 		for router, tag := range tags {
 			router.machine.Recover(rollover.ReadBack{
 				Published: materials[tag], RevokedSerials: revokedSerials[tag], Record: record.Routers[router.name],
-				IsTakeover: readBack.IsTakeover, IsExpired: isExpired,
+				HasMemberRecord: len(record.Routers) > 0, IsTakeover: readBack.IsTakeover, IsExpired: isExpired,
 			}, now)
 			m.revokePrematureKeys(router, now)
 		}

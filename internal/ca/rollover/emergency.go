@@ -104,8 +104,10 @@ func (m *Machine) HasEmergency() bool {
 }
 
 // computeContactDeadline returns when an emergency stops retrying a router that does not answer.
+// The time includes the wait for this process's first call, which precedes r.StartedAt.
 func (m *Machine) computeContactDeadline(r *Rollover) time.Time {
-	return r.StartedAt.Add(min(m.Policy.Cycle.EmergencyStallTimeout(), maxContactTimeout))
+	waitingSince := clock.SelectEarlier(clock.SelectLater(r.RequestedAt, m.recoveredAt), r.StartedAt)
+	return waitingSince.Add(min(m.Policy.Cycle.EmergencyStallTimeout(), maxContactTimeout))
 }
 
 // lacksEmergencyKey reports whether r depends on a key that may never be issued, published, enrolled or confirmed.

@@ -50,11 +50,12 @@ type Machine struct {
 	State
 	Policy Policy
 
-	routerName string
-	generateID func() uint64
-	events     []api.KeyEvent
-	recovered  bool
-	contact    routerContact
+	routerName  string
+	generateID  func() uint64
+	events      []api.KeyEvent
+	recovered   bool
+	recoveredAt time.Time
+	contact     routerContact
 	// confirmedPosition is that of the last standby whose stage gate had no holdout.
 	confirmedPosition model.Position
 	// hasIssueFailed means that the last attempt to create a standby failed.

@@ -23,6 +23,8 @@ type ReadBack struct {
 	RevokedSerials map[string]bool
 	// Record is the router's record, or nil.
 	Record *State
+	// HasMemberRecord means that the member has a record, which would list the router if it were quarantined.
+	HasMemberRecord bool
 	// IsTakeover means that another process has held the lease since the state was saved.
 	IsTakeover bool
 	// IsExpired means that the manifest has expired, so no view holds the published keys.
@@ -41,10 +43,10 @@ func (m *Machine) Recover(readBack ReadBack, now time.Time) {
 	m.recoverRevocations(readBack.RevokedSerials, now)
 	m.recoverCertificates(readBack, now)
 	if !m.recovered && readBack.Record == nil {
-		m.recoverWithoutRecord(len(readBack.RevokedSerials) > 0, now)
+		m.recoverWithoutRecord(len(readBack.RevokedSerials) > 0, readBack.HasMemberRecord, now)
 	}
 	m.clampTimes(now)
-	m.recovered = true
+	m.recovered, m.recoveredAt = true, cmp.Or(m.recoveredAt, now)
 }
 
 func (m *Machine) recoverRevocations(revokedSerials map[string]bool, now time.Time) {
@@ -82,12 +84,12 @@ func (m *Machine) recoverCertificates(readBack ReadBack, now time.Time) {
 }
 
 // recoverWithoutRecord derives from the publication point what a record would have said.
-func (m *Machine) recoverWithoutRecord(hasRevocations bool, now time.Time) {
+func (m *Machine) recoverWithoutRecord(hasRevocations, hasMemberRecord bool, now time.Time) {
 	if key := m.findSigningKey(); key != nil {
 		m.LastActivatedSKI = cmp.Or(m.LastActivatedSKI, key.SKI)
 	}
 	m.IsNew = m.IsNew || len(m.Keys) == 0 && !hasRevocations && m.LastActivatedSKI.IsZero()
-	if !hasRevocations || m.Policy.External || findFirst(m.Keys, (*Key).isUnrevoked) != nil {
+	if !hasRevocations || hasMemberRecord || m.Policy.External || findFirst(m.Keys, (*Key).isUnrevoked) != nil {
 		return
 	}
 	// Only a quarantine leaves an enrolled router without a standby.
