@@ -34,7 +34,7 @@ type Fleet struct {
 	Notify func(string)
 	// GetCredentials returns the credentials that read the ledger.
 	GetCredentials func() (*identity.Credentials, error)
-	// RecordRevocation, if set, precedes each revocation request to the replicas.
+	// RecordRevocation, if set, is called when a revocation request first has a connection to a replica, before it is sent.
 	RecordRevocation func(model.SKI) error
 	// GetMemberCredentials is set if the fleet has an operator's credentials for every member.
 	GetMemberCredentials func(asn uint32) (*identity.Credentials, error)

@@ -1,11 +1,14 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
+	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
@@ -118,9 +121,15 @@ func (f *Fleet) revokeAtReplicas(
 		return receipt, errReplicasNotAsked
 	}
 	if f.RecordRevocation != nil {
-		if err := f.RecordRevocation(request.SKI); err != nil {
-			return receipt, err
-		}
+		var cancel context.CancelCauseFunc
+		ctx, cancel = context.WithCancelCause(ctx)
+		defer cancel(nil)
+		recordOnce := sync.OnceValue(func() error { return f.RecordRevocation(request.SKI) })
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+			if err := recordOnce(); err != nil {
+				cancel(err)
+			}
+		}})
 	}
 	client := publication.NewClient(credentials, replicas, repositoryCycle)
 	defer client.Close()
@@ -128,7 +137,11 @@ func (f *Fleet) revokeAtReplicas(
 	if age := time.Since(startedAt); age >= minRequestAge {
 		sent.AgeSeconds = age.Seconds()
 	}
-	return client.RevokeKey(ctx, sent)
+	receipt, err = client.RevokeKey(ctx, sent)
+	if errors.Is(err, context.Canceled) {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return receipt, err
 }
 
 // findOwnerCredentials asks the ledger whose the key is, unless its CA is found first.
