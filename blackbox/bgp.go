@@ -112,11 +112,12 @@ func encodeAnnouncement(prefix netip.Prefix, hops []hop) []byte {
 	return encodeMessage(messageUpdate, encodeUint16(0), encodeUint16(len(attributes)), attributes)
 }
 
-func encodeOpen(asn uint32) []byte {
+func encodeOpen(asn uint32, isLegacy bool) []byte {
 	capabilities := append([]byte{capabilityFourByteASN, 4}, encodeUint32(asn)...)
 	for _, afi := range []byte{1, 2} {
 		capabilities = append(capabilities, capabilityMultiprotocol, 4, 0, afi, 0, 1)
-		if direction, offersBGPsec := map[uint32]byte{signedObserverASN: 0, packedObserverASN: 0, senderASN: 8}[asn]; offersBGPsec {
+		if direction, offersBGPsec := map[uint32]byte{signedObserverASN: 0, packedObserverASN: 0, senderASN: 8}[asn]; offersBGPsec &&
+			!isLegacy {
 			capabilities = append(capabilities, capabilityBGPsec, 3, direction, 0, afi)
 		}
 	}
@@ -195,7 +196,8 @@ func decodeUpdate(body cursor, template update) (updates []update) {
 // runBGPSession records one session as a customer of the router. A session of senderASN
 // sends the injected routes instead.
 func (l *lab) runBGPSession(ctx context.Context, connection net.Conn, self observer) {
-	_, _ = connection.Write(encodeOpen(self.ASN)) // Here and below, a failed write also fails the next read.
+	// Here and below, a failed write also fails the next read.
+	_, _ = connection.Write(encodeOpen(self.ASN, l.Topology.HasOnlyLegacyObservers))
 	reader := bufio.NewReader(connection)
 	established := false
 	offersBGPsec := false

@@ -93,6 +93,9 @@ var fallbackCases = []faultCase{
 		l.probeReachability("a")
 		l.requireCommand("rollover start a")
 		l.crashNodes("router:b2")
+		l.requireCommand("rollover start a")
+		l.expectHeldStage("a") // A silent router that had a foreign peer, such as an observer, stays in the island.
+		l.requireCommand("rollover exempt AS64501/b2 --for 1h --reason stopped")
 		l.requireRollover("a", "")
 	}},
 	{name: "paused_router_wakes_stale_during_drain", initFlags: "--hold-time 60s", run: func(l *caseLab) {

@@ -89,6 +89,20 @@ func (l *caseLab) deleteKernelRoutes() {
 	}
 }
 
+// restartWithoutKernelRoutes deletes the kernel routes of d while the router nodeID is down. If that is d, it then
+// clears the Forwarding State bit, and c withdraws the routes that it has retained (RFC 4724 section 4.2).
+func (l *caseLab) restartWithoutKernelRoutes(nodeID string) {
+	l.requireCommand("rollover start a")
+	restart := l.crashNodes(nodeID)
+	l.deleteKernelRoutes()
+	if nodeID == "router:d" {
+		defer l.startClaim(claimLossPermitted, "d")()
+	}
+	restart()
+	l.expectKernelRepair()
+	l.sleepCycles(1)
+}
+
 var kernelCases = []faultCase{
 	{name: "kernel_routes_are_deleted_during_storms", needsNamespace: true, prefixCount: 2000, configure: useKernelTable,
 		run: func(l *caseLab) {
@@ -97,11 +111,10 @@ var kernelCases = []faultCase{
 			l.deleteKernelRoutes()
 			l.expectKernelRepair()
 			for _, id := range []string{"router:c", "router:d"} {
-				l.requireCommand("rollover start a")
-				restart := l.crashNodes(id)
-				l.deleteKernelRoutes()
-				restart()
-				l.expectKernelRepair()
+				l.crashNodes(id)()
+				l.waitForListeners(id)
+				l.sleepCycles(1)
+				l.restartWithoutKernelRoutes(id)
 				l.toggleFormat("a")
 				l.requireRollover("a", "")
 				missingCount := l.countMissingKernelRoutes()

@@ -92,7 +92,7 @@ func (m *tableModel) isExpected(u update, instant time.Time) bool {
 	switch {
 	case !slices.Equal(u.ASPath, append([]uint32{r.ASN}, route.asPath...)):
 		return false
-	case !r.Signing || route.signed == 0 || u.Observer.ASN == legacyObserverASN:
+	case !r.Signing || route.signed == 0 || u.Observer.ASN == legacyObserverASN || m.Topology.HasOnlyLegacyObservers:
 		return !isSigned
 	case u.Observer.ASN == packedObserverASN:
 		return isSigned && (isChanging || isPacked == (u.Set != nil))
@@ -107,7 +107,7 @@ func (c *checker) checkUpdates() {
 	for _, r := range c.Topology.Routers {
 		m.bestRoutes[r.ASN] = c.Topology.computeBestRoutes(r.ASN)
 		m.tables[observer{r.Name, signedObserverASN}] = map[netip.Prefix]update{}
-		if r.Signing {
+		if r.Signing && !c.Topology.HasOnlyLegacyObservers {
 			m.tables[observer{r.Name, legacyObserverASN}] = map[netip.Prefix]update{}
 			m.tables[observer{r.Name, packedObserverASN}] = map[netip.Prefix]update{}
 		}

@@ -82,7 +82,7 @@ func (c *checker) checkServedKeys() {
 	}
 	for _, s := range c.Samples {
 		for _, route := range s.Routes {
-			if route.State == "valid" {
+			if route.State == "valid" || route.State == "retired" {
 				c.checkThat("P4 no route is valid two cycles after a revocation", !slices.ContainsFunc(route.Hops, func(h hop) bool {
 					return c.isRevocationDue(h.SKI, s.Start) && c.isRevocationDue(h.SKI, s.End)
 				}), s.Start, "%s shows %s with %v", s.Router, s.Prefix, route.Hops)

@@ -25,6 +25,8 @@ type faultCase struct {
 	caSettings string
 	// hasCheckerNetworks adds the members whose keys sign injected routes.
 	hasCheckerNetworks bool
+	// hasOnlyLegacyObservers leaves the island without a foreign peer.
+	hasOnlyLegacyObservers bool
 	// isCovered adds coveringPrefix to network b.
 	isCovered bool
 	// prefixCount replaces the 600 prefixes of network a, and cycleFactor multiplies the cycle, unless they are 0.
@@ -43,6 +45,7 @@ const asnA, asnB, asnC, asnD, asnLegacy = firstASN, firstASN + 1, firstASN + 2, 
 // customers of b, and d of c. With route reflectors, a and c attach to two clients of the reflectors b and b2.
 func buildCaseTopology(script faultCase) *topology {
 	t := newTopology()
+	t.HasOnlyLegacyObservers = script.hasOnlyLegacyObservers
 	a, b, c := t.addRouter("a", asnA, true), t.addRouter("b", asnB, true), t.addRouter("c", asnC, true)
 	providerOfA, providerOfC := b, b
 	if strings.Contains(script.initFlags, "--route-reflectors") {

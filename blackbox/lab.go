@@ -172,7 +172,7 @@ func (l *lab) attachPeers(ctx context.Context, n node) (settings string) {
 	r := l.Topology.findRouter(n.Name)
 	asns := []uint32{signedObserverASN}
 	r.ID = n.RouterID
-	if r.Signing {
+	if r.Signing && !l.Topology.HasOnlyLegacyObservers {
 		asns = append(asns, legacyObserverASN, packedObserverASN, senderASN)
 	}
 	for _, asn := range asns {

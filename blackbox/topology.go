@@ -51,7 +51,10 @@ type topology struct {
 	Origins map[netip.Prefix]uint32
 	// Format is the argument of assignFormats.
 	Format string
-	files  map[string]string
+	// HasOnlyLegacyObservers gives each router one observer, signedObserverASN, which then does not offer BGPsec.
+	// Any other observer is a foreign peer, so the gates of its island wait two cycles.
+	HasOnlyLegacyObservers bool
+	files                  map[string]string
 }
 
 func selectRandom[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }
