@@ -25,7 +25,7 @@ repeated emergencies on the injected routes' key, and churn. Between them they c
 restored disks), pause and partition every role. The checker rebuilds the repository's history from the RRDP
 deltas and checks everything else against it. The seed fixes topology and faults, not process timing.
 
-Random faults found one product fault in 16 rounds, so the check also has 87 **fault cases**: scripts that construct
+Random faults found one product fault in 16 rounds, so the check also has 101 **fault cases**: scripts that construct
 the worst ordering at a caveat of the manual, or between two recovery procedures. Each runs in both formats, under churn, on its own
 lab, a tree of five networks and 700 prefixes, with the same clients and relays. It records what commands reported
 (a revocation, a quarantine), and the checker checks the wire against that. Every withdrawal of a stable prefix is a
