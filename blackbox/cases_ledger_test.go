@@ -25,6 +25,7 @@ func (l *caseLab) expectSigningOfA() {
 // ledgerCases combine each kind of ledger entry with rollovers, takeovers, backups and "repo recover".
 var ledgerCases = []faultCase{
 	{name: "federation_revokes_each_key_of_a_rollover", run: func(l *caseLab) {
+		l.sleepCycles(2) // The stage gate waits that long for a new standby, and the stall must end within the hold time.
 		for _, state := range []string{"active", "standby"} {
 			oldSKI, revokedSKI := l.listKeys("a", "active")[0], l.listKeys("a", state)[0]
 			resume := l.stallLink("c", "d")
