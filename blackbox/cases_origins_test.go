@@ -40,9 +40,9 @@ var originCases = []faultCase{
 		l.requireCommand("ca rollover 64500 --staging 1h")
 		restart := l.crashNodes("ca:ta")
 		l.removeFiles("nodes/ca-ta/data")
+		endLoss := l.startClaim(claimLossPermitted, "a") // The command's commit revokes the keys without the trust anchor.
 		err := l.runCommand(nil, "federation revoke lab/federation --asn 64500 --wait 1s")
 		l.recordOutcome("a request that is not durable fails", err != nil, "no error")
-		endLoss := l.startClaim(claimLossPermitted, "a")
 		restart()
 		l.sleepCycles(2.5)
 		endLoss()

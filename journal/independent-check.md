@@ -325,6 +325,18 @@ federation can overtake any activation, so the report now lists such keys from t
 
 While the cases were written, one lost a session to its hold timer with 16 labs on 8 cores. Run one lab per core.
 
+## After the relay, island gates and revocation records
+
+The fault cases ran in both formats on an overloaded machine. Five had an outdated set-up, and four were added. Every BGPsec observer is a foreign peer,
+so all gates had waited two cycles; `cases_island_test.go` now runs them without that wait.
+
+**The three rounds fail** (seed 1607349058), and their checker has not been adapted:
+
+| Violated check | Likely cause, not confirmed |
+|---|---|
+| RTR keys are those of one serial; RTR data is under two cycles old; no route is marked invalid | The checker dates a revocation by its serial, but a revocation record removes the key earlier. |
+| An emergency revokes within 0.6 cycle (six times); a reachable router stays fresh (5 s in one lab, with two replicas down) | Overload: the running replicas could not reach each other in time. |
+
 ## Model review of `countRevokedInjections`, by a non-author
 
 The original check was wrong: P4 requires an injected route under an emergency-revoked key to become invalid.
