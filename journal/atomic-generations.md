@@ -31,6 +31,19 @@ export rules before the selection. v0.3.0 hid most intermediate states by pausin
 **What failed.** The first version stored a chunk's routes in any order. Peers saw no difference, but the transition log showed 19,232 changes of the selected
 route for 10,000 prefixes. The selected routes now go last.
 
+Each migration first had its own cursor, and a chunk asked every active migration about each prefix, also those that had migrated it. Each ROA serial then repeated
+a reload's imports, and added a cursor that competed with the others. All migrations now share one cursor, and each handles a prefix once.
+The ingress pipeline alone, with two peers of 1,000,000 routes, a one-ROA change at a fixed interval for 4 s, and two alternating runs on a busy host:
+
+| Longest migration, s | Own cursors | Shared cursor |
+|---|---|---|
+| A reload of all routes, no ROA change | 1.6, 0.7 | 0.7, 0.7 |
+| That reload, and a change every 250 ms | 5.3, 1.4 | 0.7, 0.7 |
+| That reload, and a change every 100 ms | 4.2, 4.3 | 0.7, 0.8 |
+| No reload, and a change every 30 ms | 8.8, 9.4 | 2.8, 3.8 |
+
+A change that was in the queue of a peer or of the kernel at the switch was held without priority, so a withdrawal could wait for the whole pass. The pass now starts with those prefixes.
+
 **Measured.** Two providers send 1,000,000 routes each, and a reload renumbers both local preferences while a customer withdraws one route after another.
 Three alternating runs, on a host whose load average was about six times its core count:
 
@@ -41,4 +54,5 @@ Three alternating runs, on a host whose load average was about six times its cor
 
 The reload is slower in each pair; it also passed about 300 withdrawals instead of about 10.
 
-**Limits.** Re-signs and a new session's table wait until their prefixes have migrated. A drain or a changed host address concerns one peer, and still applies without a hold.
+**Limits.** Each ROA change costs a pass over the table, about 85 ms in the test above. Changes that keep arriving faster than that accumulate, because they are not merged.
+Re-signs and a new session's table wait until their prefixes have migrated. A drain or a changed host address concerns one peer, and still applies without a hold.

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/policy"
@@ -20,11 +23,15 @@ import (
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
-// originValidator finds the prefixes numbered below invalidCount origin-invalid.
+// originValidator finds the prefixes numbered below invalidCount origin-invalid, and every key missing.
 type originValidator struct {
 	ingress.Validator
 	invalidCount atomic.Int32
 }
+
+func (*originValidator) FindKey(model.KeyID) (*ingress.Key, bool) { return nil, false }
+
+func (*originValidator) ProvesKeyMissing(model.KeyID, time.Duration) bool { return true }
 
 func (v *originValidator) ValidateOrigin(prefix bgp.Prefix, _ uint32) roa.State {
 	if prefix.High < makePrefix(int(v.invalidCount.Load())).High {
@@ -85,9 +92,29 @@ func TestBusyPeerDelaysOnlyTheRevalidationOfItsOwnRoutes(t *testing.T) {
 		assert.Equal(t, index+1, countInvalid(idle))
 		assert.Equal(t, index+1, countInvalid(busy))
 	}
+
+	// A view that was read after their arrival decides the pending routes: the idle peer's now, the busy peer's later.
+	countPending := func(receiver *ingress.Receiver) (count int) {
+		a.table.Read(func(tx *rib.ReadTx) { count = tx.GetCounts(receiver.Source()).States[model.RoutePending] })
+		return count
+	}
+	a.table.Update(0, func(tx *rib.Tx) {
+		for _, source := range []*rib.Source{busy.Source(), idle.Source()} {
+			attributes := &policy.Attributes{Hops: []bgpsec.Hop{{ASN: upstreamASN, PCount: 1}}}
+			tx.Announce(source, &rib.Announcement{
+				Prefix: makePrefix(3), Path: tx.InternPath(source, attributes, attributes), State: model.RoutePending,
+				Signatures: make([]p256.Signature, 1),
+			})
+		}
+	})
+	laterView := &view.View{Attested: true, ReadAt: math.MaxInt64}
+	a.revalidateForView(&revalidation{current: &validationSnapshot{view: laterView, origins: &view.Origins{}}})
+	waitForValue(t, "pending routes of the idle peer", 0, func() int { return countPending(idle) })
+	assert.Equal(t, 1, countPending(busy))
 	require.NoError(t, blocking.Err(), "the revalidation waited for the busy peer")
 	unblock()
 	a.delayed.waitUntilFinished(t.Context())
+	assert.Zero(t, countPending(busy))
 	waitForValue(t, "delayed receivers", 0, func() int {
 		_, delayed := a.delayed.splitReceivers(a.ingress.ListReceivers())
 		return len(delayed)

@@ -65,6 +65,15 @@ func (p *Pipeline) SwitchOrigins(
 	}
 }
 
+// addQueuedChanges adds to queued the advertised prefixes for which a change or an emergency's re-sign is queued.
+func (p *Pipeline) addQueuedChanges(queued *rib.Set) {
+	for _, sender := range p.senders {
+		for _, selected := range [...]lane{laneUrgent, laneBulk, laneEmergency} {
+			queued.AddIntersection(&sender.queue.lanes[selected], sender.queue.advertised)
+		}
+	}
+}
+
 // wakeSenders follows a release of held prefixes, for which senders may have waited.
 func (p *Pipeline) wakeSenders(tx *rib.Tx) {
 	for _, sender := range p.senders {

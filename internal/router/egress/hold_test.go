@@ -36,3 +36,17 @@ func TestHeldPrefixesStayQueuedAndDelayNoOther(t *testing.T) {
 	}
 	require.Equal(t, limit-4, queue.countLane(laneBulk))
 }
+
+func TestHoldReportsTheQueuedChangesOfAdvertisedRoutes(t *testing.T) {
+	table := rib.NewTable()
+	t.Cleanup(table.Close)
+	table.Update(0, func(tx *rib.Tx) {
+		sender := &Sender{queue: outputQueue{advertised: &rib.Set{}}}
+		NewPipeline(tx, Options{}).senders = []*Sender{sender}
+		sender.queue.advertised.AddBelow(4)
+		for index, selected := range []lane{laneUrgent, laneBulk, laneEmergency, laneResigns, laneBulk} {
+			sender.queue.lanes[selected].Add(rib.Index(index))
+		}
+		require.EqualValues(t, 0b111, tx.HoldPrefixes(&rib.Set{}).GetWord(0))
+	})
+}

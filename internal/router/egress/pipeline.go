@@ -78,6 +78,7 @@ func NewPipeline(tx *rib.Tx, options Options) *Pipeline {
 	p := &Pipeline{options: options, encoderTokens: make(chan struct{}, min((runtime.GOMAXPROCS(0)+1)/2, maxEncoderCount))}
 	p.origins = &view.Origins{}
 	tx.Subscribe(p.queueChanges)
+	tx.SubscribeToHolds(p.addQueuedChanges)
 	tx.SubscribeToReleases(p.wakeSenders)
 	return p
 }

@@ -229,7 +229,10 @@ func TestHeldPrefixStaysQueuedUntilItsRelease(t *testing.T) {
 	case <-writer.signal:
 	default:
 	}
-	writer.table.Update(transition.CausePolicy, func(tx *rib.Tx) { tx.ReleaseHeld(0, 1<<coveringIndex) })
+	writer.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+		require.True(t, tx.HoldPrefixes(&rib.Set{}).Contains(coveringIndex), "the hold must report the queued prefix")
+		tx.ReleaseHeld(0, 1<<coveringIndex)
+	})
 	require.Len(t, writer.signal, 1)
 	writer.accessGateways(func(tx *rib.ReadTx) {
 		require.True(t, writer.dequeueRoutes(tx))

@@ -89,6 +89,10 @@ func NewWriter(table *rib.Table, tx *rib.Tx, monitor *Monitor, logger *slog.Logg
 	}
 	tx.SetNextHopTracker(&w.tracker)
 	tx.WatchBest(w.changed, w.bulk, w.signal)
+	tx.SubscribeToHolds(func(queued *rib.Set) {
+		queued.AddSet(w.changed)
+		queued.AddSet(w.bulk)
+	})
 	tx.SubscribeToReleases(func(tx *rib.Tx) { tx.Notify(w.signal) })
 	return w
 }

@@ -37,8 +37,8 @@ type Migration struct {
 	pipeline *Pipeline
 	// remaining holds the prefixes that have yet to be migrated. It is guarded like the sets of migrator.
 	remaining rib.Set
-	// unvisited holds the prefixes that Finish has yet to take.
-	unvisited rib.Set
+	// queued holds the prefixes whose changes were queued for a peer or the kernel at the start. Finish takes them first.
+	queued *rib.Set
 }
 
 // migrator holds the state of all migrations. They wait for no receiver, so a flooding peer delays none.
@@ -51,11 +51,14 @@ type migrator struct {
 	// The remaining fields need either a rib.Tx, or chunkMutex and then a rib.ReadTx.
 	active    []*Migration
 	lastCause transition.Cause
+	// unvisited holds at least the prefixes that remain in any migration. All migrations share its cursor,
+	// so each ends after one pass, however many start after it.
+	unvisited rib.Set
 	// changed and bulkChanged hold the held prefixes whose selected route has changed, which are migrated first.
 	changed, bulkChanged rib.Set
 	// outdated holds the prefixes to which a batch of an earlier generation has stored a route.
 	outdated rib.Set
-	// hasWorker is true while a goroutine migrates the members of the three sets.
+	// hasWorker is true while a goroutine migrates the members of changed, bulkChanged and outdated.
 	hasWorker bool
 }
 
@@ -65,8 +68,8 @@ func (p *Pipeline) StartMigration(tx *rib.Tx, change GenerationChange) *Migratio
 	m := &p.migrator
 	started := &Migration{GenerationChange: change, pipeline: p}
 	started.remaining.AddBelow(tx.GetIndexLimit())
-	started.unvisited.AddSet(&started.remaining)
-	tx.HoldPrefixes(&started.remaining)
+	m.unvisited.AddSet(&started.remaining)
+	started.queued = tx.HoldPrefixes(&started.remaining)
 	if m.generation.Add(1) == 1 {
 		tx.Subscribe(p.prioritizeChanges)
 	}
@@ -82,11 +85,19 @@ func (m *Migration) MigratePrefixes(prefixes *rib.Set) {
 
 // Finish returns once all prefixes are migrated.
 func (m *Migration) Finish() {
-	m.MigratePrefixes(&m.unvisited)
 	state := &m.pipeline.migrator
+	for _, queue := range [...]*rib.Set{m.queued, &state.unvisited} {
+		for m.hasRemaining() && m.pipeline.migrateChunk(queue) {
+		}
+	}
 	m.pipeline.options.Table.Update(m.Cause, func(*rib.Tx) {
 		state.active = slices.DeleteFunc(state.active, func(other *Migration) bool { return other == m })
 	})
+}
+
+func (m *Migration) hasRemaining() (hasRemaining bool) {
+	m.pipeline.options.Table.Read(func(*rib.ReadTx) { hasRemaining = m.remaining.Len() > 0 })
+	return hasRemaining
 }
 
 func (p *Pipeline) prioritizeChanges(tx *rib.Tx, changes []rib.BestChange, isBulk bool) {
@@ -242,7 +253,7 @@ func (c *chunk) addRoutes(tx *rib.ReadTx, index rib.Index, isOutdated bool) {
 			continue
 		}
 		position := slices.IndexFunc(c.migrations, func(migration *Migration) bool {
-			return migration.Affects(group.receiver, tx.GetPrefix(index))
+			return migration.remaining.Contains(index) && migration.Affects(group.receiver, tx.GetPrefix(index))
 		})
 		if position >= 0 {
 			group.cause = c.migrations[position].Cause
@@ -276,7 +287,9 @@ func (c *chunk) commitPrefixes(tx *rib.Tx, batches []*storedBatch) {
 		tx.ReleaseHeld(word.index, released)
 		m.changed.RemoveWord(word.index, released)
 		m.bulkChanged.RemoveWord(word.index, released)
-		if unreleased := word.mask &^ released; unreleased != 0 && c.isPrioritized {
+		unreleased := word.mask &^ released
+		m.unvisited.AddWord(word.index, unreleased)
+		if c.isPrioritized {
 			m.bulkChanged.AddWord(word.index, unreleased)
 		}
 	}

@@ -3,6 +3,7 @@ package ingress
 import (
 	"log/slog"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -201,4 +202,63 @@ func TestPredecessorOfAPendingRouteIsMigratedToo(t *testing.T) {
 		require.NotEqual(t, previous, tx.GetHeader(latest.Path))
 		require.Equal(t, tx.GetHeader(latest.Path), tx.GetHeader(best.Path))
 	})
+}
+
+// startCountingMigration starts a migration that affects all routes, and counts in importCount those that it imports again.
+func (f *fixture) startCountingMigration(importCount *int, prepare func()) (migration *Migration) {
+	f.table.Update(0, func(tx *rib.Tx) {
+		migration = f.pipeline.StartMigration(tx, GenerationChange{
+			Prepare: prepare, OnMigrate: func(*rib.Tx, int, uint64) {},
+			Affects: func(*Receiver, bgp.Prefix) bool {
+				*importCount++
+				return true
+			},
+		})
+	})
+	return migration
+}
+
+func TestLaterMigrationDoesNotRepeatTheImportsOfAnEarlierOne(t *testing.T) {
+	f := newFixture(t)
+	f.announceRoutes(t, 3)
+	var earlierCount, laterCount int
+	earlier := f.startCountingMigration(&earlierCount, nil)
+	var migrated rib.Set
+	migrated.Add(0)
+	earlier.MigratePrefixes(&migrated)
+	f.startCountingMigration(&laterCount, nil).Finish()
+	earlier.Finish()
+	require.Equal(t, 3, earlierCount)
+	f.waitForHeldCount(t, 0)
+}
+
+func TestMigrationThatStartsDuringAChunkContinuesThePassAndWrapsAround(t *testing.T) {
+	const prefixCount = 2 * maxChunkMigratedCount
+	f := newFixture(t)
+	f.announceRoutes(t, prefixCount)
+	var later *Migration
+	var importCount int
+	f.startCountingMigration(&importCount, sync.OnceFunc(func() { later = f.switchOrigins(roa.Valid) }))
+	f.pipeline.migrateChunk(&f.pipeline.migrator.unvisited)
+	var wordIndexes []int
+	later.OnMigrate = func(_ *rib.Tx, wordIndex int, _ uint64) { wordIndexes = append(wordIndexes, wordIndex) }
+	later.Finish()
+	require.Len(t, wordIndexes, prefixCount/64)
+	require.Equal(t, maxChunkMigratedCount/64, wordIndexes[0])
+	f.waitForHeldCount(t, 0)
+}
+
+func TestChangesThatAreQueuedBeforeAMigrationAreMigratedFirst(t *testing.T) {
+	const lastIndex = 2*maxChunkMigratedCount - 1
+	f := newFixture(t)
+	f.announceRoutes(t, lastIndex+1)
+	f.table.Update(0, func(tx *rib.Tx) { tx.SubscribeToHolds(func(queued *rib.Set) { queued.Add(lastIndex) }) })
+	migration := f.switchOrigins(roa.Valid)
+	var migrated []rib.Index
+	migration.OnMigrate = func(_ *rib.Tx, wordIndex int, mask uint64) {
+		migrated = append(migrated, rib.GetFirstIndex(wordIndex, mask))
+	}
+	migration.Finish()
+	require.EqualValues(t, lastIndex, migrated[0])
+	f.waitForHeldCount(t, 0)
 }

@@ -6,8 +6,20 @@ package rib
 // GetHeld returns the held prefixes. The set lasts as long as the table, and may be read in any transaction.
 func (t *ReadTx) GetHeld() *Set { return &t.held }
 
-// HoldPrefixes holds the members of prefixes.
-func (t *Tx) HoldPrefixes(prefixes *Set) { t.held.AddSet(prefixes) }
+// HoldPrefixes holds the members of prefixes. It returns the prefixes whose changes are already queued, for a peer or the kernel.
+func (t *Tx) HoldPrefixes(prefixes *Set) (queued *Set) {
+	t.held.AddSet(prefixes)
+	queued = &Set{}
+	for _, addQueued := range t.holdSubscribers {
+		addQueued(queued)
+	}
+	return queued
+}
+
+// SubscribeToHolds makes HoldPrefixes call addQueued, which adds the subscriber's queued changes to its argument.
+func (t *Tx) SubscribeToHolds(addQueued func(queued *Set)) {
+	t.holdSubscribers = append(t.holdSubscribers, addQueued)
+}
 
 // HoldPrefix holds one prefix.
 func (t *Tx) HoldPrefix(index Index) { t.held.Add(index) }

@@ -81,6 +81,7 @@ type Tx struct {
 	nextHopTracker     NextHopTracker
 	subscribers        []Subscriber
 	releaseSubscribers []func(*Tx)
+	holdSubscribers    []func(*Set)
 	keyDrained         chan<- struct{}
 	bestChanges        []BestChange
 	signals            []chan<- struct{}
