@@ -13,7 +13,7 @@ var (
 		canBeSigned :=`},
 		{"router/egress/packed_batch.go", "b.dequeueResigns(tx, selected, set)", ""},
 	}
-	disableFallback = edit{"router/fallback/fallback.go", "isPermitted := observed.IsStale", "isPermitted := false && observed.IsStale"}
+	disableFallback = edit{"router/fallback/fallback.go", "isPermitted := isCutOff", "isPermitted := false && isCutOff"}
 )
 
 // ignoreSignatures accepts a bad signature at each hop index for which condition is true.

@@ -61,8 +61,8 @@ func TestSwitchWithoutReadvertisementIsNotReportedAsComplete(t *testing.T) {
 	var started api.Rollover
 	r.runJSON(&started, "rollover", "start", "r4", "--allow-fallback")
 	result := r.waitForStatus("the drain has ended", func(status api.RolloverStatus) bool {
-		return status.Current != nil && status.Current.ID == started.ID && status.Current.DrainResult != ""
-	}).Current
+		return status.Last != nil && status.Last.ID == started.ID
+	}).Last
 	assert.Equal(t, api.DrainUnsigned, result.DrainResult)
 	assert.Equal(t, api.CauseStalledPeer, mapCauses(result.Skipped)["r5"])
 }
