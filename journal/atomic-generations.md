@@ -42,6 +42,9 @@ The ingress pipeline alone, with two peers of 1,000,000 routes, a one-ROA change
 | That reload, and a change every 100 ms | 4.2, 4.3 | 0.7, 0.8 |
 | No reload, and a change every 30 ms | 8.8, 9.4 | 2.8, 3.8 |
 
+The last row still grew for as long as the changes lasted, because each active migration slows the pass. So at most four migrations of RTR serials run at once.
+Later serials are merged until one ends; their keys do not wait.
+
 A change that was in the queue of a peer or of the kernel at the switch was held without priority, so a withdrawal could wait for the whole pass. The pass now starts with those prefixes.
 
 **Measured.** Two providers send 1,000,000 routes each, and a reload renumbers both local preferences while a customer withdraws one route after another.
@@ -54,5 +57,5 @@ Three alternating runs, on a host whose load average was about six times its cor
 
 The reload is slower in each pair; it also passed about 300 withdrawals instead of about 10.
 
-**Limits.** Each ROA change costs a pass over the table, about 85 ms in the test above. Changes that keep arriving faster than that accumulate, because they are not merged.
+**Limits.** Each ROA change costs a pass over the table, about 85 ms in the test above.
 Re-signs and a new session's table wait until their prefixes have migrated. A drain or a changed host address concerns one peer, and still applies without a hold.

@@ -37,6 +37,7 @@ type viewApplier struct {
 	snapshot, appliedSnapshot atomic.Pointer[validationSnapshot]
 	revalidations             revalidationQueue
 	delayed                   delayedRevalidations
+	originMigrations          originMigrations
 	// isRecordedFresh is what the transition log last said of the view.
 	isRecordedFresh atomic.Bool
 	// switchMutex is held from a read of the client's state to the switch to it.
@@ -45,6 +46,7 @@ type viewApplier struct {
 
 func (a *viewApplier) initialize() {
 	a.revalidations.changed = make(chan struct{}, 1)
+	a.originMigrations.ended = make(chan struct{}, 1)
 	a.delayed.queues = map[*ingress.Receiver]*revalidationQueue{}
 	a.snapshot.Store(&validationSnapshot{cycle: a.cycle, origins: a.client.GetOrigins()})
 	a.appliedSnapshot.Store(a.getSnapshot())
@@ -66,6 +68,7 @@ func (a *viewApplier) followViews(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-a.client.Changed():
+		case <-a.originMigrations.ended:
 		case <-time.After(a.getSnapshot().computeRetirementDelay(clock.Now())):
 		}
 		a.switchMutex.Lock()
@@ -76,7 +79,9 @@ func (a *viewApplier) followViews(ctx context.Context) error {
 
 func (a *viewApplier) applyClientState(ctx context.Context) {
 	next, origins := a.client.GetState()
-	if current := a.getSnapshot(); next != current.view || origins != current.origins || current.computeRetirementDelay(clock.Now()) <= 0 {
+	current := a.getSnapshot()
+	origins = a.originMigrations.selectOrigins(current.origins, origins)
+	if next != current.view || origins != current.origins || current.computeRetirementDelay(clock.Now()) <= 0 {
 		a.applyView(ctx, next, origins)
 	}
 }
@@ -143,12 +148,7 @@ func (a *viewApplier) switchSnapshot(current *validationSnapshot, changes keyCha
 		a.recordStaleness(tx)
 		a.snapshot.Store(current)
 		if migration := a.startOriginMigration(tx, previous.origins, current.origins); migration != nil {
-			finished := make(chan struct{})
-			work.migrations = append(work.migrations, finished)
-			go func() {
-				migration.Finish()
-				close(finished)
-			}()
+			work.migrations = append(work.migrations, a.originMigrations.startFinish(migration.Finish))
 		}
 		// A removed key keeps its label until its routes are invalid.
 		tx.SetRetiredKeys(joinRetiredKeys(previous, current))
