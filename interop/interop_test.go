@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,7 +44,13 @@ func TestInteroperability(t *testing.T) {
 	startedAt := time.Now()
 	validator.diagnostics, validator.confirmedSets = "", nil
 	validator.compareWithCache(t)
-	rollovers := f.rollAllKeys(t, func() { validator.compareWithCache(t) })
+	// A drain can be shorter than a run of rpki-client, so a paused router holds it until a state in its middle has been compared.
+	f.signalDaemons(syscall.SIGSTOP, "router:a2", "router:b2")
+	rollovers := f.rollAllKeys(t, func() {
+		if validator.compareWithCache(t); len(validator.confirmedSets) > 1 {
+			f.signalDaemons(syscall.SIGCONT, "router:a2", "router:b2")
+		}
+	})
 	validator.compareWithCache(t)
 
 	t.Run("RoutesSurviveRollover", func(t *testing.T) {

@@ -43,6 +43,8 @@ const (
 type workspace struct {
 	t                         testing.TB
 	directory, toolsDirectory string
+	// processes maps a daemon's name to its latest *os.Process.
+	processes sync.Map
 }
 
 func newWorkspace(t testing.TB) *workspace {
@@ -59,7 +61,7 @@ func newWorkspace(t testing.TB) *workspace {
 			require.NoError(t, os.RemoveAll(directory))
 		}
 	})
-	return &workspace{t, directory, toolsDirectory}
+	return &workspace{t: t, directory: directory, toolsDirectory: toolsDirectory}
 }
 
 func (w *workspace) resolvePath(name string) string { return filepath.Join(w.directory, name) }
@@ -126,11 +128,20 @@ func (w *workspace) startDaemon(name, program string, arguments ...string) (stop
 	return w.superviseCommand(ctx, cancel, name, w.createCommand(ctx, program, arguments...))
 }
 
+func (w *workspace) signalDaemons(signal os.Signal, names ...string) {
+	for _, name := range names {
+		process, isStarted := w.processes.Load(name)
+		require.True(w.t, isStarted, name)
+		require.NoError(w.t, process.(*os.Process).Signal(signal))
+	}
+}
+
 func (w *workspace) superviseCommand(ctx context.Context, cancel func(), name string, command *exec.Cmd) (stop func()) {
 	logFile, err := os.Create(w.resolvePath(name + ".log"))
 	require.NoError(w.t, err)
 	command.Stdout, command.Stderr = logFile, logFile
 	require.NoError(w.t, command.Start())
+	w.processes.Store(name, command.Process)
 	require.NoError(w.t, logFile.Close())
 	var group sync.WaitGroup
 	group.Go(func() {
