@@ -23,7 +23,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [bgp-sessions](bgp-sessions.md) | Markers as ROUTE-REFRESH messages; three levels of capability offers | Proof that a peer consumed the output, for 23 bytes |
 | [bfd](bfd.md) | BFD in a worker process; when its failure ends a graceful restart | Failed sessions under load: 20 of 20 to none |
 | [restart-limits](restart-limits.md) | A loss that BIRD shares in the router's seat is a limit of graceful restart | Two issues fixed, and four classed as limits |
-| [Clocks, hosts and reload results](host-faults.md) | The median clock, dialing, descriptors, links and users; the cost of the redesigns |
+| [host-faults](host-faults.md) | The median of the replicas' clocks; staggered dials; one descriptor budget; a user per unit | Fourteen scripts pass; a storm needs 4% more memory than in v0.3.0 |
 | [export-class](export-class.md) | OTC carries the export class over iBGP | No leak through LOCAL_PREF |
 | [as-path-rules](as-path-rules.md) | One lazy DFA per policy, and a shared cache of results | Sixty rules on a full table: 23 s to 0.8 s of CPU time |
 | [route-listings](route-listings.md) | Sorted pages in the router, and a streaming client | A full table: 20.6 s and 3 GB to 1.5 s and 23 MB |
