@@ -111,6 +111,7 @@ var kernelCases = []faultCase{
 			l.deleteKernelRoutes()
 			l.expectKernelRepair()
 			for _, id := range []string{"router:c", "router:d"} {
+				l.requireCommand("rollover start a") // A restart that keeps its kernel routes loses none during a rollover.
 				l.crashNodes(id)()
 				l.waitForListeners(id)
 				l.sleepCycles(1)

@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 )
@@ -202,7 +201,7 @@ func (m *tableModel) checkTables(instant time.Time) {
 		serial++
 	}
 	if len(m.keySets) > 0 { // The checker of a fault case has no serials.
-		keyCount, expectedCount := strings.Count(m.keySets[serial], "\n")+1, 2*(len(m.Topology.listSigners())+2)
+		keyCount, expectedCount := len(m.keySets[serial]), 2*(len(m.Topology.listSigners())+2)
 		m.checkThat("an idle router has two published keys", keyCount == expectedCount, instant, "%d keys, expected %d", keyCount,
 			expectedCount)
 	}

@@ -103,7 +103,7 @@ func (c *checker) countRevokedInjections(s sample, peerName string) (count int) 
 	for _, route := range c.Injections {
 		key := c.keys[route.OriginSKI]
 		if key != nil && route.Time.Before(sentAt.Add(s.End.Sub(s.Start))) &&
-			(route.Mutation == "" || route.Replaces) && key.revokedSerial > peerSerial && c.isVisibleFrom(key.revokedSerial, s.End) {
+			(route.Mutation == "" || route.Replaces) && key.revokedSerial > peerSerial && c.mayHaveRevocationRecord(key, s.End) {
 			count++
 		}
 	}

@@ -40,10 +40,6 @@ type publicationPoint struct {
 
 func computeHash(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
 
-func joinKeys(keys map[string]bool) string {
-	return strings.Join(slices.Sorted(maps.Keys(keys)), "\n")
-}
-
 func (c *checker) checkReads() {
 	for _, read := range c.Reads {
 		for serial := read.Serial; serial > 0 && !c.isSuperseded(serial-1, read.End); serial-- {
@@ -86,13 +82,12 @@ func (c *checker) checkDocuments() {
 			c.checkThat("P3 snapshots equal the applied deltas", err == nil && maps.EqualFunc(snapshot, objects, bytes.Equal),
 				c.firstReadAt[serial], "serial %d", serial)
 		}
-		keys := map[string]bool{}
+		c.keySets[serial] = map[string]*routerKey{}
 		for _, key := range c.keys {
 			if key.revokedSerial == neverRevoked {
-				keys[key.text] = true
+				c.keySets[serial][key.text] = key
 			}
 		}
-		c.keySets[serial] = joinKeys(keys)
 	}
 }
 
@@ -254,40 +249,5 @@ func (c *checker) trackKeys(point string, serial int, certificates map[string]*x
 				formatKey(certificate.SubjectKeyId, asn, certificate.RawSubjectPublicKeyInfo), serial, neverRevoked,
 			}
 		}
-	}
-}
-
-// checkTransfers matches the keys that each RTR client holds with a repository serial.
-func (c *checker) checkTransfers() {
-	serialsByKeySet := map[string][]int{} // A set recurs if a key is published and revoked with no other change.
-	keysByCache := map[string]map[string]bool{}
-	serialsByCache := map[string][]int{} // The serials that the cache may be at, in ascending order.
-	for _, serial := range slices.Sorted(maps.Keys(c.keySets)) {
-		serialsByKeySet[c.keySets[serial]] = append(serialsByKeySet[c.keySets[serial]], serial)
-	}
-	for _, t := range c.Transfers {
-		if t.Reset {
-			keysByCache[t.Cache] = map[string]bool{}
-		}
-		keys := keysByCache[t.Cache]
-		serials := serialsByCache[t.Cache]
-		for _, change := range t.Changes {
-			c.checkThat("RTR has no duplicate or unknown record", keys[change.Key] != change.Announce, t.Start, "%s sent %+v", t.Cache,
-				change)
-			keys[change.Key] = true
-			if !change.Announce {
-				delete(keys, change.Key)
-			}
-		}
-		if t.Reset || len(t.Changes) > 0 {
-			previous, matches := serials, serialsByKeySet[joinKeys(keys)]
-			serials = slices.DeleteFunc(slices.Clone(matches), func(serial int) bool { return len(previous) > 0 && serial < previous[0] })
-			c.checkThat("RTR keys are those of one serial, in order", len(serials) > 0,
-				t.Start, "%s matches serials %v after %v", t.Cache, matches, previous)
-		}
-		serial := slices.Max(append([]int{0}, serials...))
-		c.checkThat("P4 RTR data is under two cycles old", !c.isSuperseded(serial, t.Start.Add(-2*c.Cycle)), t.Start, "%s served serial %d",
-			t.Cache, serial)
-		serialsByCache[t.Cache] = serials
 	}
 }

@@ -24,19 +24,21 @@ type tally struct {
 type checker struct {
 	record
 	tallies map[string]*tally
-	// keys is indexed by SKI. keySets holds the result of joinKeys for each serial.
+	// keys is indexed by SKI. keySets holds the published keys of each serial, indexed by the result of formatKey.
 	keys    map[string]*routerKey
-	keySets map[int]string
+	keySets map[int]map[string]*routerKey
 	// firstReadAt is, for each serial, the earliest time at which a read had returned it or a later one.
-	firstReadAt        map[int]time.Time
-	injected           map[netip.Prefix]injection
-	verifiedSignatures [shardCount]map[string]bool
+	firstReadAt map[int]time.Time
+	// emergencyRequestedAt is, for each key that an emergency revoked, the start of the first such command.
+	emergencyRequestedAt map[*routerKey]time.Time
+	injected             map[netip.Prefix]injection
+	verifiedSignatures   [shardCount]map[string]bool
 }
 
 func newChecker(r record) *checker {
 	c := &checker{
-		record: r, tallies: map[string]*tally{}, keys: map[string]*routerKey{}, keySets: map[int]string{},
-		firstReadAt: map[int]time.Time{}, injected: map[netip.Prefix]injection{},
+		record: r, tallies: map[string]*tally{}, keys: map[string]*routerKey{}, keySets: map[int]map[string]*routerKey{},
+		firstReadAt: map[int]time.Time{}, emergencyRequestedAt: map[*routerKey]time.Time{}, injected: map[netip.Prefix]injection{},
 	}
 	for _, route := range r.Injections {
 		c.injected[route.Prefix] = route
@@ -49,6 +51,7 @@ func checkRecord(r record) map[string]*tally {
 	c := newChecker(r)
 	c.checkReads()
 	c.checkDocuments()
+	c.dateEmergencies()
 	c.checkTransfers()
 	c.checkRollovers()
 	c.verifyUpdates()

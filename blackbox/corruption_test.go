@@ -5,6 +5,7 @@ package blackbox
 import (
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -59,9 +60,9 @@ var corruptions = map[string]func(*record){
 			}
 		})
 	},
-	"RTR keys are those of one serial, in order": func(r *record) {
+	checkSerialOrder: func(r *record) {
 		for _, response := range slices.Backward(r.Transfers) {
-			if !response.Reset && len(response.Changes) > 0 {
+			if slices.ContainsFunc(response.Changes, func(change keyChange) bool { return !change.Announce }) {
 				response.Changes = slices.Clone(response.Changes)
 				for index := range response.Changes {
 					response.Changes[index].Announce = !response.Changes[index].Announce
@@ -70,6 +71,19 @@ var corruptions = map[string]func(*record){
 				return
 			}
 		}
+	},
+	"RTR lacks a key only after its revocation was requested": func(r *record) {
+		// The first response omits the key that the first rollover replaces later.
+		r.Transfers = slices.Clone(r.Transfers)
+		first := &r.Transfers[slices.IndexFunc(r.Transfers, func(response transfer) bool { return len(response.Changes) > 0 })]
+		first.Changes = slices.DeleteFunc(slices.Clone(first.Changes), func(change keyChange) bool {
+			return strings.HasPrefix(change.Key, r.Rollovers[0].OldSKI)
+		})
+	},
+	"P2 no route is marked invalid": func(r *record) {
+		editEntries(&r.Samples, func(s *sample) {
+			editEntries(&s.Peers, func(peer *peerStatus) { peer.Received.Invalid = 1 })
+		})
 	},
 	"P5 every prefix has the modelled path and state": func(r *record) {
 		r.Updates = slices.DeleteFunc(slices.Clone(r.Updates),

@@ -204,7 +204,7 @@ func (l *lab) recordCheckpoint() bool {
 
 // rollKey runs one rollover and reports whether it finished. A pre-emption or a CA fault makes it fail.
 func (l *lab) rollKey(routerName, flags string) bool {
-	result := rollover{span: span{Start: time.Now()}, Router: routerName}
+	result := rollover{span: span{Start: time.Now()}, Router: routerName, Emergency: strings.Contains(flags, "--emergency")}
 	err := l.runCommand(&result, "rollover start %s --wait %s", routerName, flags)
 	result.End, result.TimedOut = time.Now(), time.Since(result.Start) >= commandTimeout
 	appendEntry(&l.recorder, &l.Rollovers, result)

@@ -330,12 +330,16 @@ While the cases were written, one lost a session to its hold timer with 16 labs 
 The fault cases ran in both formats on an overloaded machine. Five had an outdated set-up, and four were added. Every BGPsec observer is a foreign peer,
 so all gates had waited two cycles; `cases_island_test.go` now runs them without that wait.
 
-**The three rounds fail** (seed 1607349058), and their checker has not been adapted:
+The three rounds (seed 1607349058) failed "RTR keys are those of one serial", "RTR data is under two cycles old" and "no route is marked invalid".
+The checker dated a revocation by its serial, but a [revocation record](../docs/revocation.md) removes the key earlier. In two records, 28 keys left a cache ahead of its serial:
+24 after the request of an emergency for their router, and 4 after the commit of their CRL, which that cache had not fetched yet.
 
-| Violated check | Likely cause, not confirmed |
-|---|---|
-| RTR keys are those of one serial; RTR data is under two cycles old; no route is marked invalid | The checker dates a revocation by its serial, but a revocation record removes the key earlier. |
-| An emergency revokes within 0.6 cycle (six times); a reachable router stays fresh (5 s in one lab, with two replicas down) | Overload: the running replicas could not reach each other in time. |
+`check_transfers.go` now lets a response lack a key of its serial in those two cases only, and never announce a withdrawn key again. `countRevokedInjections`
+dates a revocation in the same way, and still counts only injected routes. Certificates name no router, so a key that never signed counts for any emergency in its network.
+
+On the overloaded machine, six emergencies also exceeded 0.6 cycle, and one lab's views were stale for 5 s with two replicas down. Neither recurred with one round at a time on 8 cores.
+
+A model review of the five changed cases by a non-author found one gap: `kernel_routes_are_deleted_during_storms` no longer had a lossless restart of d during a rollover. It has one again.
 
 ## Model review of `countRevokedInjections`, by a non-author
 
