@@ -43,7 +43,14 @@ func TestRouterOfAnotherMemberDoesNotDelayAnEmergency(t *testing.T) {
 	const cycle = 20 * time.Second
 	for name, prepareLab := range map[string]func(*memberLab){
 		"stopped in another island": func(lab *memberLab) { lab.killNode(lab.FindNode("router:r8")) },
-		"cut off":                   func(lab *memberLab) { (&starLab{lab.testLab}).cutOffRouters("router:r5") },
+		"in the fallback":           func(lab *memberLab) { (&starLab{lab.testLab}).cutOffRouters("router:r5") },
+		"cut off": func(lab *memberLab) {
+			// Without a fallback, r5 keeps its BGPsec session and stays in the island.
+			star := &starLab{lab.testLab}
+			star.editConfig("router:r5", "name = 'r4'\n", "name = 'r4'\nrequire_bgpsec = true\n")
+			star.runJSON(nil, "config", "reload", "router", "r5")
+			star.cutOffRouters("router:r5")
+		},
 		"standard_rtr": func(lab *memberLab) {
 			other := lab.FindNode("ca:64506")
 			editSettings(lab.testLab, other, func(settings *ca.Config) { settings.Routers[0].StandardRTR = true })
@@ -56,8 +63,10 @@ func TestRouterOfAnotherMemberDoesNotDelayAnEmergency(t *testing.T) {
 			for _, flags := range [][]string{{"--all-keys"}, nil} {
 				progress, rollover := lab.runEmergencyUntilPurge(flags...)
 				limit := cycle * 3 / 10
+				if name == "cut off" || name == "in the fallback" {
+					limit += lab.HoldTime.Duration() - cycle/10 // A stall lasts the hold time, which exceeds 0.1 cycle.
+				}
 				if name == "cut off" {
-					limit += lab.HoldTime.Duration() - cycle/10 // The stall lasts the hold time, which exceeds 0.1 cycle.
 					require.Equal(t, api.DrainStalled, rollover.DrainResult)
 					require.GreaterOrEqual(t, rollover.RevocationAcknowledgedAt.Sub(rollover.StartedAt), lab.HoldTime.Duration())
 				}
