@@ -64,6 +64,9 @@ func (r *router) expectsView() bool {
 }
 
 func (r *router) updateViewAlarms(isFresh bool, signing signingState) {
+	if r.awaitsView() && r.config.BGPsec && r.views.getSnapshot().view == nil {
+		return // A router that is still waiting for its first view has not failed yet.
+	}
 	alarms := r.daemon.Alarms
 	origins := r.views.getSnapshot().origins
 	alarms.Set(!isFresh && r.expectsView(), "view_stale", daemon.SeverityCritical,
