@@ -23,6 +23,8 @@ import (
 const (
 	MaxCommitBytes = 32 << 20
 	MaxEventCount  = 16384
+	// maxAttestationBytes bounds what a holder can add to an operator's commit without changing its hash.
+	maxAttestationBytes = 12 << 10
 )
 
 // ID names a log. The zero ID is the federation's.
@@ -76,16 +78,18 @@ type Commit struct {
 	Events []Event
 	// Checkpoint, unless it is empty, is the encoded state before Events. Revision 1, the seed, always has one.
 	Checkpoint []byte
-	// Operator is the TLS identity for which the repository wrote this commit, which is then unsigned.
+	// Operator is the TLS identity for which the repository wrote this commit, which the authority then does not sign.
 	Operator string
 	// ReplayOf, unless it is zero, is the origin of a decision that this commit repeats. That shared the log up to revision ReplayBase.
 	// A commit from an outbox is the first with its origin, and ReplayBase is its own revision.
 	ReplayOf   Hash
 	ReplayBase uint64
 
-	// Hash and Signer are set by DecodeCommit. Signer is zero for an operator's commit.
+	// The remaining fields are set by DecodeCommit. Signer is zero for an operator's commit.
 	Hash   Hash
 	Signer model.SKI
+	// Attestation takes the signature's bytes in an operator's commit: a replica's signature of Hash, not verified here. It may be empty.
+	Attestation []byte
 }
 
 // Fold derives an authority's state from its log.
@@ -139,8 +143,14 @@ func DecodeCommit(content []byte) (*Commit, Link, error) {
 		return nil, Link{}, err
 	}
 	commit.Hash = hashBody(content[:len(content)-len(signature)])
-	if err = commit.validateFields(len(publicKey)+len(signature) > 0); err == nil && commit.Operator == "" {
+	switch err = commit.validateFields(len(publicKey) > 0); {
+	case err != nil:
+	case commit.Operator == "":
 		commit.Signer, err = verifySignature(publicKey, commit.Hash, signature)
+	case len(signature) > maxAttestationBytes:
+		err = fmt.Errorf("the attestation has %d bytes; the limit is %d", len(signature), maxAttestationBytes)
+	default:
+		commit.Attestation = signature
 	}
 	if err != nil {
 		return nil, Link{}, fmt.Errorf("revision %d of %s: %w", commit.Revision, commit.Log, err)
@@ -165,20 +175,30 @@ func DecodeSequence(id ID, contents [][]byte) (commits []*Commit, links []Link, 
 	return commits, links, nil
 }
 
-// CheckSigners returns the first error of checkSigner for a signature that no later commit of the sequence covers by its hash.
-// Earlier commits may therefore have been signed by keys that are replaced since.
-func CheckSigners(sequence []*Commit, checkSigner func(model.SKI) error) error {
+// FindUntrusted returns the last commit of sequence that checkCommit refuses, and that error. It skips a commit that a later
+// signed one covers by its hash, so earlier commits may have been signed by keys that are replaced since.
+func FindUntrusted(sequence []*Commit, checkCommit func(*Commit) error) (index int, err error) {
 	isCovered := false
 	for index, commit := range slices.Backward(sequence) {
-		isCovered = isCovered && sequence[index+1].Previous == commit.Hash
-		if !isCovered && commit.Operator == "" {
-			if err := checkSigner(commit.Signer); err != nil {
-				return err
+		if isCovered = isCovered && sequence[index+1].Previous == commit.Hash; !isCovered {
+			if err := checkCommit(commit); err != nil {
+				return index, err
 			}
-			isCovered = true
+			isCovered = commit.Operator == ""
 		}
 	}
-	return nil
+	return len(sequence), nil
+}
+
+// CheckSigners is FindUntrusted for a reader that trusts every operator's commit.
+func CheckSigners(sequence []*Commit, checkSigner func(model.SKI) error) error {
+	_, err := FindUntrusted(sequence, func(commit *Commit) error {
+		if commit.Operator != "" {
+			return nil
+		}
+		return checkSigner(commit.Signer)
+	})
+	return err
 }
 
 func (c *Commit) newLink(hash Hash, content []byte) Link {

@@ -17,7 +17,7 @@ const (
 var errTruncated = errors.New("commit is truncated")
 
 // header starts an encoded commit, in big-endian order. Fields follow, each after its length as a varint: the operator, the signer's
-// public key, the checkpoint, and each event's entry in JSON and its data. The signature takes the remaining bytes.
+// public key, the checkpoint, and each event's entry in JSON and its data. The signature or the attestation takes the remaining bytes.
 type header struct {
 	Version            uint8
 	Log                ID

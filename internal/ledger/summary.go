@@ -76,9 +76,6 @@ func (s *State) MarkRecovery(now time.Time) *State {
 	return s.ApplyEntries(Entry{Time: now, Writer: WriterRepository, Actor: WriterRepository, Kind: KindHistoryGap, Reason: ReasonRecovery})
 }
 
-// HasRecovery reports whether the repository has ever been recovered.
-func (s *State) HasRecovery() bool { return len(s.listRecoveries(time.Time{})) > 0 }
-
 // listRecoveries returns the period between the entries on either side of each jump of the position by BeginEpoch.
 // Nothing proves that the CAs have restored all entries of such a period.
 func (s *State) listRecoveries(now time.Time) (gaps []Gap) {

@@ -82,19 +82,32 @@ func (s *state) isReplacementRestored(asn uint32, ski model.SKI, now time.Time) 
 	return len(entries) > 0 && entries[0].Imported && now.Sub(entries[0].Time) < restoredKeyPeriod
 }
 
-// checkUnsignedPush returns nil if a cache may push the unsigned commit, which no signature covers. A cache could have invented it,
-// so it merges only within restoredKeyPeriod of a later recovery. After a rollback it waits for that recovery, with status 425.
-func (s *state) checkUnsignedPush(commit *authority.Commit, now time.Time) error {
-	recoveredAt := time.UnixMilli(int64(s.Position.Epoch))
-	switch {
-	case !s.Ledger.HasRecovery() || commit.Time.After(recoveredAt.Add(ledger.MaxClockLead)):
-		return httpapi.Errorf(http.StatusTooEarly,
-			"revision %d of %s is unsigned, and no 'repo recover' has followed it", commit.Revision, commit.Log)
-	case now.Sub(recoveredAt) >= restoredKeyPeriod:
-		return httpapi.Errorf(http.StatusForbidden,
-			"revision %d of %s is unsigned, and the last recovery is over %s old", commit.Revision, commit.Log, restoredKeyPeriod)
+// countTrustedCommits returns how many of the first commits of a push may merge, and why the next may not.
+// checkOperatorCommit is nil for a holder that could have written an operator's commit itself.
+func (s *state) countTrustedCommits(
+	issuers issuerIndex, commits []*authority.Commit, checkOperatorCommit func(*authority.Commit) error, now time.Time,
+) (count int, reason error) {
+	checkCommit := func(commit *authority.Commit) error {
+		switch {
+		case commit.Operator != "" && checkOperatorCommit != nil:
+			return checkOperatorCommit(commit)
+		case commit.Operator != "" || s.isReplacementRestored(commit.Log.ASN, commit.Signer, now):
+			return nil
+		}
+		return s.checkLogSigner(issuers, commit.Log, commit.Signer)
 	}
-	return nil
+	for count = len(commits); ; {
+		index, err := authority.FindUntrusted(commits[:count], checkCommit)
+		switch {
+		case err == nil:
+			return count, reason
+		case httpapi.GetStatus(err) == http.StatusTooEarly: // The commits before a key's first may introduce it.
+			reason = err
+		case reason == nil && commits[index].Operator == "":
+			return 0, err
+		}
+		count, reason = index, cmp.Or(reason, err)
+	}
 }
 
 // admitEvents returns the ledger's part of events, as a command that also fails if the ledger changes for the writer's member.
@@ -169,28 +182,14 @@ func (s *state) checkLogQuota(id authority.ID, merge authority.Merge) error {
 // buildLogMerge returns the next command that merges sequence, which a holder has pushed, or nil if the log lacks none of it.
 // Status 403 is final.
 func (s *state) buildLogMerge(
-	issuers issuerIndex, id authority.ID, commits []*authority.Commit, sequence []authority.Link, now time.Time,
+	issuers issuerIndex, id authority.ID, commits []*authority.Commit, sequence []authority.Link,
+	checkOperatorCommit func(*authority.Commit) error, now time.Time,
 ) (*command, error) {
 	log := s.getLog(id)
 	missing := log.Chain.GetHead().SelectMissing(sequence)
 	commits = commits[len(commits)-len(missing):]
-	checkSigner := func(signer model.SKI) error {
-		if s.isReplacementRestored(id.ASN, signer, now) {
-			return nil
-		}
-		return s.checkLogSigner(issuers, id, signer)
-	}
-	signerError := authority.CheckSigners(commits, checkSigner)
-	if httpapi.GetStatus(signerError) == http.StatusTooEarly { // The commits before a key's first may introduce it.
-		for len(commits) > 0 && checkSigner(commits[len(commits)-1].Signer) != nil {
-			commits = commits[:len(commits)-1]
-		}
-		if authority.CheckSigners(commits, checkSigner) != nil {
-			return nil, signerError
-		}
-	} else if signerError != nil {
-		return nil, signerError
-	}
+	trustedCount, signerError := s.countTrustedCommits(issuers, commits, checkOperatorCommit, now)
+	commits = commits[:trustedCount]
 	merge, err := log.Chain.PlanMerge(missing[:len(commits)], log.CommitEpoch != s.Position.Epoch)
 	switch {
 	case err != nil:
@@ -235,7 +234,7 @@ func (s *state) hasCurrentLog(asn uint32) bool {
 
 // addOperatorCommit also records the entries of proposal, an operator's append, in their member's log if that has one.
 // No commit of the member's CA can then overtake them.
-func (s *state) addOperatorCommit(proposal *command, operator string, now time.Time) error {
+func (s *state) addOperatorCommit(proposal *command, operator string, attester *identity.Credentials, now time.Time) error {
 	var events []authority.Event
 	for _, entry := range proposal.Ledger.Entries {
 		switch {
@@ -259,7 +258,9 @@ func (s *state) addOperatorCommit(proposal *command, operator string, now time.T
 		Previous: owner.Log.Chain.GetHash(), Time: now, Events: events, Operator: operator,
 	}
 	link, err := commit.Encode(nil)
+	attestation, attestationErr := signAttestation(attester, encodeCommitStatement(link.Hash))
+	link.Content = append(link.Content, attestation...)
 	proposal.ASN, proposal.Lease = asn, owner.Lease.ID
 	proposal.Log = owner.Log.newCommand(authority.Merge{Appended: []authority.Link{link}})
-	return cmp.Or(err, s.checkNotRevoked(asn))
+	return cmp.Or(err, attestationErr, s.checkNotRevoked(asn))
 }

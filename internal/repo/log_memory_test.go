@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/authority"
@@ -11,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
@@ -63,7 +65,7 @@ func (m *memoryRepository) PushLog(_ context.Context, push api.LogPush) (api.Log
 	commits, sequence, err := authority.DecodeSequence(push.Log, push.Commits)
 	for err == nil {
 		var proposal *command
-		proposal, err = m.buildLogMerge(testutil.Must(m.server.validator.getIssuers(m.state)), push.Log, commits, sequence, time.Now())
+		proposal, err = m.buildLogMerge(testutil.Must(m.server.validator.getIssuers(m.state)), push.Log, commits, sequence, nil, time.Now())
 		if proposal == nil {
 			break
 		}
@@ -80,8 +82,12 @@ func (m *memoryRepository) appendAsOperator(entry ledger.Entry) {
 	const operator = "pathseal://as64500/operator/ann"
 	admitted, _ := m.admitEntries(ledger.Writer{Identity: operator, Member: entry.Member}, time.Now(), entry)
 	proposal := &command{ASN: entry.Member, Ledger: admitted}
-	if err := m.addOperatorCommit(proposal, operator, time.Now()); err != nil {
+	if err := m.addOperatorCommit(proposal, operator, getTestAttester(), time.Now()); err != nil {
 		panic(err)
 	}
 	m.applyProposal(proposal)
 }
+
+var getTestAttester = sync.OnceValue(func() *identity.Credentials {
+	return testutil.Must(testutil.Must(identity.NewRoot()).IssueCredentials(identity.RoleRepo, "replica"))
+})

@@ -37,15 +37,15 @@ func (r *replica) mergeTrust(ctx context.Context, held api.Trust) error {
 	})
 }
 
-// mergeLog applies checkUnsignedPush if isFromCache, because every other holder could have written an unsigned commit itself.
+// mergeLog verifies attestations if isFromCache, because every other holder could have written an operator's commit itself.
 func (r *replica) mergeLog(ctx context.Context, v *validator, push api.LogPush, isFromCache bool) (result api.LogPushResult, err error) {
 	commits, sequence, err := authority.DecodeSequence(push.Log, push.Commits)
 	if err != nil {
 		return result, httpapi.Errorf(http.StatusBadRequest, "%w", err)
 	}
-	signedCount := len(commits)
-	for isFromCache && signedCount > 0 && commits[signedCount-1].Operator != "" {
-		signedCount--
+	var checkOperatorCommit func(*authority.Commit) error
+	if isFromCache {
+		checkOperatorCommit = r.verifyOperatorCommit
 	}
 	for isMerged := false; !isMerged && err == nil; {
 		_, err = r.commitCommand(ctx, func(current *state) (*command, error) {
@@ -53,15 +53,7 @@ func (r *replica) mergeLog(ctx context.Context, v *validator, push api.LogPush, 
 			if err != nil {
 				return nil, err
 			}
-			now := r.clock.GetTime()
-			proposal, err := current.buildLogMerge(issuers, push.Log, commits[:signedCount], sequence[:signedCount], now)
-			if proposal == nil && err == nil && signedCount < len(commits) {
-				if proposal, err = current.buildLogMerge(issuers, push.Log, commits, sequence, now); proposal != nil {
-					if err = current.checkUnsignedPush(commits[len(commits)-1], now); err != nil {
-						proposal = nil
-					}
-				}
-			}
+			proposal, err := current.buildLogMerge(issuers, push.Log, commits, sequence, checkOperatorCommit, r.clock.GetTime())
 			result, isMerged = api.LogPushResult{Epoch: current.Position.Epoch}, proposal == nil
 			if httpapi.GetStatus(err) == http.StatusForbidden {
 				result.Refusal, err = err.Error(), nil
@@ -78,7 +70,7 @@ func (r *replica) mergePoint(ctx context.Context, v *validator, held api.Archive
 		if held.Rollover.Version <= current.Trust.Rollovers[held.ASN].Version {
 			return nil, nil
 		}
-		return &command{ASN: held.ASN, Trust: &trustCommand{Rollover: &held.Rollover}}, current.checkNotRevoked(held.ASN)
+		return &command{ASN: held.ASN, Trust: &trustCommand{Rollover: &held.Rollover.CARolloverRecord}}, current.checkNotRevoked(held.ASN)
 	})
 	if err != nil || len(held.Objects) == 0 {
 		return err

@@ -107,7 +107,8 @@ func (r *replica) restoreState(ctx context.Context, superseded *state) error {
 			})
 		}
 		merges = append(merges, func() error {
-			return r.mergePoint(ctx, v, api.ArchivedPoint{ASN: asn, Objects: owner.Objects, Rollover: superseded.Trust.Rollovers[asn]})
+			rollover := api.AttestedRollover{CARolloverRecord: superseded.Trust.Rollovers[asn]}
+			return r.mergePoint(ctx, v, api.ArchivedPoint{ASN: asn, Objects: owner.Objects, Rollover: rollover})
 		})
 	}
 	var failures error

@@ -26,6 +26,13 @@ func (r *replica) registerArchiveRoutes(mux *httpapi.Mux) {
 		if err := httpapi.ReadBoundedJSON(request, identity.FederationASN, publication.MaxMessageBytes, &point); err != nil {
 			return version, err
 		}
+		statement := encodeRolloverStatement(point.ASN, point.Rollover.CARolloverRecord)
+		if err := verifyAttestation(r.process.Credentials, statement, point.Rollover.Attestation); err != nil {
+			if point.Rollover.Version > r.view.Load().state.Trust.Rollovers[point.ASN].Version {
+				r.process.Logger.Warn("CA key rollover not restored", "asn", point.ASN, "reason", err)
+			}
+			point.Rollover = api.AttestedRollover{}
+		}
 		if err := r.mergePoint(request.Context(), points, point); err != nil && !errors.Is(err, errPointNotRestored) {
 			return version, err
 		}
@@ -58,7 +65,12 @@ func (r *replica) readArchiveIndex(request *http.Request, cursor api.ArchiveCurs
 		}
 		network := api.NetworkIndex{
 			Log: authority.ID{ASN: asn, Enrolment: owner.Log.Enrolment}, Head: owner.Log.Chain.GetHash(),
-			Rollover: normalizeRolloverTimes(current.Trust.Rollovers[asn]),
+		}
+		if record := current.Trust.Rollovers[asn]; record.Version > 0 {
+			network.Rollover.CARolloverRecord = normalizeRolloverTimes(record)
+			if network.Rollover.Attestation, err = signAttestation(r.process.Credentials, encodeRolloverStatement(asn, record)); err != nil {
+				return index, err
+			}
 		}
 		if index.IsComplete {
 			network.Point = publication.ComputePointVersion(owner.Objects)

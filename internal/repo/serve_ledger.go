@@ -62,7 +62,7 @@ func (s *writeServer) appendEntries(request *http.Request, input api.LedgerAppen
 		}
 		proposal := &command{ASN: writer.Member, Lease: current.getPublisher(writer.Member).Lease.ID, Ledger: admitted}
 		if !writer.IsCA {
-			err = current.addOperatorCommit(proposal, writer.Identity, s.replica.clock.GetTime())
+			err = current.addOperatorCommit(proposal, writer.Identity, s.replica.process.Credentials, s.replica.clock.GetTime())
 		}
 		return proposal, err
 	}

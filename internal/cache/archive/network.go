@@ -41,7 +41,7 @@ type network struct {
 // pointFrame is one change of a point, in JSON. A withdrawn object has no content.
 type pointFrame struct {
 	Objects  map[string][]byte    `json:"objects,omitempty"`
-	Rollover api.CARolloverRecord `json:"rollover,omitzero"`
+	Rollover api.AttestedRollover `json:"rollover,omitzero"`
 }
 
 func parsePointFileName(name string) (asn uint32, ok bool) {
@@ -140,7 +140,9 @@ func (n *network) mergeWithRepository(ctx context.Context, listed api.NetworkInd
 			err, n.isUnsaved = errors.Join(err, logErr), true
 		}
 	}
-	if listed.Rollover.Version > n.held.Rollover.Version {
+	isUnattested := listed.Rollover.Version == n.held.Rollover.Version && len(listed.Rollover.Attestation) > 0 &&
+		len(n.held.Rollover.Attestation) == 0 // An earlier release has stored it.
+	if listed.Rollover.Version > n.held.Rollover.Version || isUnattested {
 		n.recordFrame(pointFrame{Rollover: listed.Rollover})
 	}
 	pushed := n.held

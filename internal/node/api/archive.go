@@ -36,7 +36,13 @@ type NetworkIndex struct {
 	Log      authority.ID     `json:"log"`
 	Head     authority.Hash   `json:"head,omitzero"`
 	Point    PointVersion     `json:"point,omitzero"`
-	Rollover CARolloverRecord `json:"rollover,omitzero"`
+	Rollover AttestedRollover `json:"rollover,omitzero"`
+}
+
+// AttestedRollover is a record with the signature of the replica that has listed it, without which a cache cannot return it.
+type AttestedRollover struct {
+	CARolloverRecord
+	Attestation []byte `json:"attestation,omitempty"`
 }
 
 // PointVersion orders the versions of a network's publication point by their latest manifest. Its zero value precedes all.
@@ -54,5 +60,5 @@ func (v PointVersion) Compare(other PointVersion) int {
 type ArchivedPoint struct {
 	ASN      uint32            `json:"asn"`
 	Objects  map[string][]byte `json:"objects,omitempty"`
-	Rollover CARolloverRecord  `json:"rollover,omitzero"`
+	Rollover AttestedRollover  `json:"rollover,omitzero"`
 }

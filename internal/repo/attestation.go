@@ -1,0 +1,56 @@
+package repo
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"net/http"
+
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/revocation"
+)
+
+// An attestation is a replica's signature, with its TLS key, on a write that only a TLS connection has authenticated.
+// It lets a federation cache return that write after a recovery, but not invent one.
+
+func encodeCommitStatement(hash authority.Hash) []byte {
+	return append([]byte("pathseal operator commit v1"), hash[:]...)
+}
+
+func encodeRolloverStatement(asn uint32, record api.CARolloverRecord) []byte {
+	content, _ := json.Marshal(normalizeRolloverTimes(record)) // JSON can hold a normalized time.
+	return append(binary.BigEndian.AppendUint32([]byte("pathseal CA key rollover v1"), asn), content...)
+}
+
+func signAttestation(credentials *identity.Credentials, statement []byte) ([]byte, error) {
+	value, chain, err := credentials.Sign(statement)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(revocation.Signature{Value: value, Chain: chain})
+}
+
+// verifyAttestation accepts a replica that has been replaced since, unless its credentials are revoked. Its error has status 403.
+func verifyAttestation(credentials *identity.Credentials, statement, attestation []byte) error {
+	var signature revocation.Signature
+	_ = json.Unmarshal(attestation, &signature) // Verify refuses an incomplete signature.
+	signer, err := credentials.Verify(statement, signature.Value, signature.Chain)
+	if err == nil && !identity.AcceptRole(identity.FederationASN, identity.RoleRepo)(signer) {
+		err = fmt.Errorf("the signer is %s", signer)
+	}
+	if err != nil {
+		return httpapi.Errorf(http.StatusForbidden, "no replica with valid credentials has attested it: %w", err)
+	}
+	return nil
+}
+
+// verifyOperatorCommit returns nil if a cache may push commit, which no signature of its authority covers.
+func (r *replica) verifyOperatorCommit(commit *authority.Commit) error {
+	if err := verifyAttestation(r.process.Credentials, encodeCommitStatement(commit.Hash), commit.Attestation); err != nil {
+		return fmt.Errorf("revision %d of %s is an operator's, and %w", commit.Revision, commit.Log, err)
+	}
+	return nil
+}
