@@ -132,6 +132,16 @@ func (r Router) FindActiveSKI(position uint64) model.SKI {
 	return model.SKI{}
 }
 
+// ListActivationsAfter returns the keys whose activation the ledger has recorded after position.
+func (r Router) ListActivationsAfter(position uint64) (skis []model.SKI) {
+	for _, activation := range r.activations {
+		if activation.position > position {
+			skis = append(skis, activation.ski)
+		}
+	}
+	return skis
+}
+
 // ReasonSignerNotStopped is the Finish.Reason of an emergency whose router may still sign with the revoked key.
 const ReasonSignerNotStopped = "the router could not be told to stop signing"
 

@@ -59,6 +59,16 @@ func (x *Index) FindFinishedRollover(id string) *api.Rollover {
 	return nil
 }
 
+// HasRolloverTo reports whether an event has named a rollover whose new key is ski.
+func (x *Index) HasRolloverTo(ski model.SKI) bool {
+	for _, r := range x.rollovers {
+		if r.NewSKI == ski {
+			return true
+		}
+	}
+	return false
+}
+
 // AddUnreadableEvent records that the next event is lost.
 func (x *Index) AddUnreadableEvent() {
 	if count := len(x.unreadable); count == 0 || !x.unreadable[count-1].To.IsZero() {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -183,6 +185,11 @@ func (m *member) queueRollover(input api.RolloverRequest, actor string, now time
 	if err := router.machine.CheckBasis(m.ledger, *input.Position); err != nil && !input.Quarantine {
 		return "", httpapi.Errorf(http.StatusPreconditionFailed, "%w", err)
 	}
+	// The ledger has the ID of every emergency.
+	if input.ID != "" && !input.Emergency && m.lacksRolloverSince(router, input.Router, *input.Position) {
+		return "", httpapi.Errorf(http.StatusPreconditionFailed, "router %q has had a rollover since this request was made, "+
+			"which may be that with id %q: this CA does not have its history; only a new request starts another", input.Router, input.ID)
+	}
 	if !input.Emergency && m.countUnfinishedRollovers() >= maxNetworkRolloverCount {
 		return "", httpapi.Errorf(http.StatusConflict, "the network already has %d unfinished rollovers", maxNetworkRolloverCount)
 	}
@@ -191,6 +198,18 @@ func (m *member) queueRollover(input api.RolloverRequest, actor string, now time
 		return "", httpapi.Errorf(http.StatusConflict, "router %q: %v", input.Router, err)
 	}
 	return id, nil
+}
+
+// lacksRolloverSince reports whether the ledger has an activation after position whose rollover this host does not know.
+// After a takeover it knows only the latest rollovers, which the member record has.
+func (m *member) lacksRolloverSince(router *managedRouter, routerName string, position uint64) bool {
+	if position == 0 { // The CA that stated it had not read the ledger yet.
+		return false
+	}
+	return slices.ContainsFunc(m.ledger.GetRouter(m.ledger.Member, routerName).ListActivationsAfter(position), func(ski model.SKI) bool {
+		hasNewSKI := func(r *rollover.Rollover) bool { return r.NewSKI == ski }
+		return !slices.ContainsFunc(router.machine.Rollovers, hasNewSKI) && !m.history.HasRolloverTo(ski)
+	})
 }
 
 // isRolloverRecorded reports whether the ledger has the emergency, or the end of the quarantine, that a rollover stands for.
