@@ -13,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/router/egress"
 	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/rib"
 )
@@ -73,7 +74,7 @@ func TestRouteRefreshRequestsCoalesce(t *testing.T) {
 		require.NoError(t, readField(signed, &signed.session).WaitOutputConsumed(t.Context()))
 	}
 	updateCount := readField(signed, &signed.updateCount)
-	if limit := 2 + int(time.Since(startTime)/minRefreshInterval); updateCount > limit {
+	if limit := 2 + int(time.Since(startTime)/egress.MinRequestInterval); updateCount > limit {
 		t.Errorf("the table was sent %d times, expected at most %d", updateCount, limit)
 	}
 	signed.send(request)

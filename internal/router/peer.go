@@ -21,9 +21,6 @@ import (
 // limitRetryFactor times connect_retry is how long a peer that exceeded its prefix limit is refused.
 const limitRetryFactor = 60
 
-// minRefreshInterval separates answers to one peer's ROUTE-REFRESH, each of which signs and sends the table.
-const minRefreshInterval = time.Second
-
 type familySet = [bgp.FamilyCount]bool
 
 func selectFamilies(enabled bool) familySet { return familySet{enabled, enabled} }
@@ -170,7 +167,7 @@ func (l *link) handleMessage(message bgp.Message) error {
 // scheduleRefresh answers a ROUTE-REFRESH. Requests coalesce until the answer starts.
 func (p *peer) scheduleRefresh() {
 	if now := time.Now(); !now.Before(p.refreshAt) {
-		delay := max(minRefreshInterval-now.Sub(p.refreshAt), 0)
+		delay := max(egress.MinRequestInterval-now.Sub(p.refreshAt), 0)
 		p.refreshAt = now.Add(delay)
 		time.AfterFunc(delay, func() {
 			if current := p.getLink(); current != nil {

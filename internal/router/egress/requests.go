@@ -2,12 +2,17 @@ package egress
 
 import (
 	"slices"
+	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/router/rib"
 )
+
+// MinRequestInterval separates the answers to a peer that repeats a request for one route or for the table,
+// because each answer is signed again.
+const MinRequestInterval = time.Second
 
 // maxRequestCount is the number of unsent requests of one kind from which one ROUTE-REFRESH replaces them.
 const maxRequestCount = 1 << 14
@@ -54,7 +59,7 @@ func (s *Sender) QueueUpdates(prefixes []bgp.Prefix) {
 		s.changeQueues(func(tx *rib.ReadTx) {
 			for _, prefix := range chunk {
 				if index, found := tx.FindPrefix(prefix, 0); found {
-					s.queue.addRequested(getIndexWord(index))
+					s.queueRequested(index)
 				}
 			}
 		})
@@ -90,7 +95,37 @@ func (s *Sender) QueueMembers(members []packed.Request) {
 func (s *Sender) queueMembers(indexes []rib.Index, members *packed.Bitmap) {
 	for position := range members.Positions(len(indexes)) {
 		if s.queue.advertised.Contains(indexes[position]) {
-			s.queue.addRequested(getIndexWord(indexes[position]))
+			s.queueRequested(indexes[position])
 		}
 	}
+}
+
+// requestLimit holds the prefixes that the peer has requested in the current MinRequestInterval.
+type requestLimit struct {
+	// repeated is the subset of answered that waits for the next interval. A timer runs while answered has a member.
+	answered, repeated rib.Set
+}
+
+// queueRequested answers the first request for a prefix in an interval at once, and all further ones at its end.
+func (s *Sender) queueRequested(index rib.Index) {
+	limit := &s.requestLimit
+	if limit.answered.Contains(index) {
+		limit.repeated.Add(index)
+		return
+	}
+	if limit.answered.Len() == 0 {
+		time.AfterFunc(MinRequestInterval, s.endRequestInterval)
+	}
+	limit.answered.Add(index)
+	s.queue.addRequested(getIndexWord(index))
+}
+
+func (s *Sender) endRequestInterval() {
+	s.changeQueues(func(*rib.ReadTx) {
+		repeated := s.requestLimit.repeated
+		s.requestLimit = requestLimit{}
+		for _, index := range repeated.Take(nil, repeated.Len()) {
+			s.queueRequested(index)
+		}
+	})
 }

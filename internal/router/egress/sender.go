@@ -55,6 +55,7 @@ type Sender struct {
 	withheldKeys rib.KeySet
 	retiredSKIs  []model.SKI
 	requested    requests
+	requestLimit requestLimit
 	// writes have been dequeued but not yet written.
 	writes []*pendingWrite
 	urgent urgentState
