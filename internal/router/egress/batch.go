@@ -187,7 +187,7 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 			}
 			continue
 		}
-		if source == nil || isFromPeer || !s.families[prefix.Family] {
+		if source == nil || isFromPeer || !s.families[prefix.Family] || tx.IsUnforwarded(index) {
 			b.addWithdrawal(index, prefix)
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // dequeueRoutes fills w.indexes and w.routes, and reports whether any prefix was queued and not held.
@@ -43,6 +44,7 @@ func (w *Writer) writeBatch(kernel *kernelTable) {
 	var refused []rib.Index
 	var removals []routeRequest
 	var lastErr error
+	var missing rib.Set
 	suspectGateways := map[Gateway]bool{}
 	w.tracker.monitor.writeRoutes(kernel, w.routes, func(position int, err error) {
 		refused = append(refused, w.indexes[position])
@@ -50,11 +52,13 @@ func (w *Writer) writeBatch(kernel *kernelTable) {
 		lastErr = err
 		if gateway := w.routes[position].gateway; gateway.Address.IsValid() && !gateway.IsBlackhole {
 			suspectGateways[gateway] = true
+			missing.Add(w.indexes[position])
 		}
 	})
 	// The route that a refused one should replace may depend on a revoked key.
 	w.tracker.monitor.writeRoutes(kernel, removals, func(int, error) {})
 	w.probeGateways(kernel, suspectGateways)
+	w.updateUnforwarded(&missing)
 	w.writeCount.Add(uint64(len(w.routes)))
 	w.accessQueues(func(*rib.ReadTx) {
 		for _, index := range w.indexes {
@@ -71,6 +75,31 @@ func (w *Writer) writeBatch(kernel *kernelTable) {
 		}
 	})
 	notify.Send(w.signal)
+}
+
+// updateUnforwarded marks the prefixes of the batch whose route the kernel has refused twice in a row, and unmarks the others.
+// missing holds those whose route through a gateway it has just refused. A first refusal mostly follows a change of the network
+// that selection has yet to see, so it causes only an early retry.
+func (w *Writer) updateUnforwarded(missing *rib.Set) {
+	var changed []rib.Index
+	w.accessQueues(func(tx *rib.ReadTx) {
+		for _, index := range w.indexes {
+			isMissing, isRepeated := missing.Contains(index), w.refused.Contains(index)
+			if isMissing && !isRepeated {
+				notify.Send(w.retrySignal)
+			}
+			if tx.IsUnforwarded(index) != (isMissing && isRepeated) {
+				changed = append(changed, index)
+			}
+		}
+	})
+	if len(changed) > 0 {
+		w.table.UpdateBulk(transition.CauseLocal, func(tx *rib.Tx) {
+			for _, index := range changed {
+				tx.SetUnforwarded(index, missing.Contains(index))
+			}
+		})
+	}
 }
 
 // refreshBackups queues the prefixes that need another group, if the writer is idle and anything has changed.

@@ -58,7 +58,7 @@ type ReadTx struct {
 	retiredHopCount int
 
 	prefersSignedAfterLength bool
-	held                     Set
+	held, unforwarded        Set
 }
 
 // Tx is a transaction that changes the table. It excludes all others.
