@@ -61,10 +61,11 @@ type Client struct {
 	// A read succeeds only if it does.
 	ReadRevocations func(ctx context.Context, baseURL string, end revocation.Cursor) error
 
-	credentials *identity.Credentials
-	http        *httpapi.Client
-	replicas    *failover.Group
-	waitTimeout time.Duration
+	credentials  *identity.Credentials
+	http         *httpapi.Client
+	replicas     *failover.Group
+	addressCount int
+	waitTimeout  time.Duration
 
 	cursor    Cursor
 	sessionID string
@@ -76,13 +77,14 @@ type Client struct {
 // NewClient returns an empty mirror of replicas, each "host:port" or "https://host:port".
 func NewClient(credentials *identity.Credentials, replicas []string, cycle time.Duration) *Client {
 	return &Client{
-		credentials: credentials,
-		http:        httpapi.NewClient(credentials, isReplica),
-		replicas:    failover.NewGroup(replicas, cycle),
-		waitTimeout: min(cycle/2, MaxWait),
-		objects:     map[string][]byte{},
-		trust:       &api.Trust{},
-		notices:     &ledger.Notices{},
+		credentials:  credentials,
+		http:         httpapi.NewClient(credentials, isReplica),
+		replicas:     failover.NewGroup(replicas, cycle),
+		addressCount: len(replicas),
+		waitTimeout:  min(cycle/2, MaxWait),
+		objects:      map[string][]byte{},
+		trust:        &api.Trust{},
+		notices:      &ledger.Notices{},
 	}
 }
 
@@ -215,10 +217,10 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 	if err != nil {
 		return nil, err
 	}
-	if err := c.readRevocations(ctx, attempt, response.Header.Get(HeaderRevocationCursor)); err != nil {
+	update.ReplicaCount, _ = strconv.Atoi(response.Header.Get(HeaderReplicaCount))
+	if err := c.readRevocations(ctx, attempt, response.Header.Get(HeaderRevocationCursor), update.ReplicaCount); err != nil {
 		return nil, err
 	}
-	update.ReplicaCount, _ = strconv.Atoi(response.Header.Get(HeaderReplicaCount))
 	update.SessionID, update.FromSnapshot = document.SessionID, document.IsSnapshot
 	update.historyHash = response.Header.Get(HeaderHistoryHash)
 	update.Changes = document.Changes
@@ -231,9 +233,14 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 	return update, nil
 }
 
-func (c *Client) readRevocations(ctx context.Context, attempt failover.Attempt, header string) error {
+func (c *Client) readRevocations(ctx context.Context, attempt failover.Attempt, header string, replicaCount int) error {
 	if c.ReadRevocations == nil {
 		return nil
+	}
+	// The caller would require a second signature for each record, and so serve every revoked key that is still published.
+	if replicaCount == 1 && c.addressCount > 1 {
+		return fmt.Errorf("the repository has 1 replica, but the setting repository lists %d addresses, "+
+			"so no revocation record can be verified; list one address and restart", c.addressCount)
 	}
 	if header == "" {
 		return errors.New("the replica serves no revocation records; upgrade the replicas before the caches")
