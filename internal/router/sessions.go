@@ -24,8 +24,8 @@ func (r *router) runSpeaker(ctx context.Context) error {
 	}
 	deadline := startedAt.Add(r.computeViewWait())
 	endViewWait := sync.OnceFunc(func() {
-		notify.Send(r.signals.monitor)
 		close(r.viewWaitEnded)
+		notify.Send(r.signals.monitor) // It must find the wait ended, or the view's alarms are one poll interval late.
 	})
 	if r.isReadyToValidate() || time.Until(deadline) <= 0 {
 		endViewWait()
