@@ -85,7 +85,11 @@ func (e *gateEvaluation) appendIndexes(indexes []*routerIndex, covered scope) []
 		return append(indexes, e.indexMembers(e.federation))
 	}
 	awaitsSilent := e.query.Silent == api.SilentAwaited
+	signer := e.findEnrolledVertex(covered.signer)
 	for _, owner := range e.listIslands(covered) {
+		if e.query.Silent != "" {
+			e.addDegradedRouters(owner, signer)
+		}
 		indexes = append(indexes, e.indexMembers(owner))
 		if awaitsSilent {
 			indexes = append(indexes, e.indexDormant(owner))
@@ -96,13 +100,26 @@ func (e *gateEvaluation) appendIndexes(indexes []*routerIndex, covered scope) []
 		e.evidence.NonReportingCount++
 	}
 	isStage := e.query.Probe.Wave == 0 && !e.query.FreshOnly
-	if signer := e.findEnrolledVertex(covered.signer); signer != nil && signer.role != roleMember && (isStage || !e.hasStopped(signer)) {
+	if signer != nil && signer.role != roleMember && (isStage || !e.hasStopped(signer)) {
 		indexes = append(indexes, e.indexSigner(signer, !awaitsSilent))
 		if signer.isOverdue && !signer.isExempt {
 			e.addRouters(&e.evidence.NonReporting, &e.evidence.NonReportingCount, []*vertex{signer}, e.describeHidingRouter)
 		}
 	}
 	return indexes
+}
+
+// addDegradedRouters holds a scheduled stage gate for the routers that only ended sessions link to the island, if their caches
+// reject the caller's publication. Unlike others, they would not get the key when a session returns.
+func (e *gateEvaluation) addDegradedRouters(owner *island, signer *vertex) {
+	for _, v := range owner.degraded {
+		isInSignerIndex := signer != nil && (v == signer || v.cluster != nil && v.cluster == signer.cluster)
+		if !isInSignerIndex && e.caller.holdsAnyASN(v.report.DegradedASNs) {
+			e.evidence.EnrolledCount++
+			e.evidence.ReportedCount++
+			e.addRouters(&e.evidence.Holdouts, &e.evidence.HoldoutCount, []*vertex{v}, e.describeRouter)
+		}
+	}
 }
 
 // addRouters counts routers, and describes those for which named has capacity.

@@ -352,3 +352,38 @@ func TestSessionResetDoesNotRemoveARouterThatReportsAStaleView(t *testing.T) {
 	sendStaleReport()
 	assert.Equal(t, "a", f.listAwaited())
 }
+
+func TestSessionResetDoesNotRemoveADegradedRouterFromTheStageGate(t *testing.T) {
+	for degradedASN, expected := range map[uint32]string{64501: "a b", 64999: "a"} {
+		f := newIslandFixture()
+		sendDegradedReport := func(peers ...string) {
+			f.sequence++
+			report := buildSessionReport("b", f.sequence, peers...)
+			report.DegradedASNs = []uint32{degradedASN}
+			f.AddReport(report, f.now)
+		}
+		f.sendReport("a", "b")
+		sendDegradedReport("a")
+		f.now = f.now.Add(time.Second)
+		f.sendReport("a")
+		assert.Equal(t, expected, f.listAwaited(), "after the peer's report")
+		sendDegradedReport()
+		assert.Equal(t, expected, f.listAwaited(), "after its own report")
+		assert.Equal(t, 1, f.EvaluateGate(64501, api.GateQuery{Router: "a", Probe: testProbe}, f.now).HoldoutCount, "the drain")
+		f.now = f.now.Add(f.cycle.SessionLinger() + time.Second)
+		f.sendReport("a")
+		sendDegradedReport()
+		assert.Equal(t, "a", f.listAwaited(), "after the session has lingered out")
+	}
+}
+
+func TestSessionResetDoesNotRemoveARouterThatIsUnknownToANewLeader(t *testing.T) {
+	f := newIslandFixture()
+	f.sendReport("a", "b")
+	f.now = f.now.Add(time.Second)
+	f.sendReport("a")
+	assert.Equal(t, "a b", f.listAwaited(), "b may have been cut off under the previous leader")
+	f.now = f.now.Add(f.cycle.SessionLinger() + time.Second)
+	f.sendReport("a")
+	assert.Equal(t, "a", f.listAwaited())
+}

@@ -33,6 +33,8 @@ type island struct {
 	// hiding holds the vertices because of which the extent is unknown.
 	hiding           []*vertex
 	members, dormant *routerIndex
+	// degraded holds the awaitable routers without a role whose last report lists degraded networks.
+	degraded []*vertex
 	// origins holds the IDs that its routers' islands had in the previous snapshot. federationID stands for a new router.
 	origins []uint64
 }
@@ -87,8 +89,14 @@ func limitInterval(interval time.Duration) time.Duration {
 func (s *snapshot) refreshReports(now time.Time) {
 	var interval time.Duration
 	for _, v := range s.federation.vertices {
+		owner := v.component.island
+		if v == owner.vertices[0] {
+			owner.members, owner.dormant, owner.degraded = nil, nil, nil
+		}
 		v.routerState = v.record.routerState
-		v.component.island.members, v.component.island.dormant = nil, nil
+		if v.role == roleNone && v.isAwaitable() && len(v.report.DegradedASNs) > 0 {
+			owner.degraded = append(owner.degraded, v)
+		}
 		interval += refreshIntervalPerRouter + time.Duration(len(v.report.Answers))*refreshIntervalPerAnswer
 	}
 	s.federation.members = nil

@@ -34,6 +34,7 @@ type vertex struct {
 	isRetained, isMissed bool
 	// isCutOff means that such a router lists a session with it, even an ended one, and that it has run without reports or
 	// without a fresh view. The relay has then failed to give it keys, so it would return from a session reset without them.
+	// A router that has not reported to this leader may have.
 	isCutOff       bool
 	hasForeignPeer bool
 	role           role
@@ -244,7 +245,7 @@ func (t *topology) markPeers(v *vertex) {
 		peer.isClaimed = peer.isClaimed || entry.state == sessionEstablished
 		peer.isRetained = peer.isRetained || entry.state == sessionRetained
 		peer.isMissed = peer.isMissed || entry.state != sessionEstablished
-		peer.isCutOff = peer.isCutOff || peer.hasReported && !peer.report.Fresh || t.hasOutlivedReports(peer, v, entry)
+		peer.isCutOff = peer.isCutOff || !peer.report.Fresh || t.hasOutlivedReports(peer, v, entry)
 		if peer.cluster != nil && (entry.state == sessionEstablished && v.isResponsive || peer.isCutOff) {
 			peer.cluster.isRunning = true
 		}

@@ -139,7 +139,7 @@ func (s *selector) chooseSource(now time.Duration) *source {
 	var attested, standard *source
 	for _, candidate := range s.sources {
 		switch update := candidate.update; {
-		case update == nil || s.isROAOnly(candidate):
+		case update == nil || s.isROAOnly(candidate) || s.wouldLoseValidKey(update, now):
 		case update.Extended:
 			if s.allowsAttested(candidate, now) && (attested == nil || compareUpdates(update, attested.update) > 0) {
 				attested = candidate
@@ -181,8 +181,7 @@ func (s *selector) allowsAttested(candidate *source, now time.Duration) bool {
 // alternate with every read.
 func (s *selector) allowsOtherCache(update *rtr.Update, now time.Duration) bool {
 	isEmpty := len(s.view.Keys) == 0 && s.view.ROAs.Len() == 0
-	isNearlyStale := now-s.view.ReadAt >= s.cycle.FreshnessLimit()*7/8
-	if s.selected.update == nil || isEmpty || isNearlyStale || len(update.DegradedASNs) < len(s.view.DegradedASNs) {
+	if s.selected.update == nil || isEmpty || s.isNearlyStale(s.view.ReadAt, now) || len(update.DegradedASNs) < len(s.view.DegradedASNs) {
 		return true
 	}
 	if !slices.Equal(update.DegradedASNs, s.view.DegradedASNs) {
