@@ -44,6 +44,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [relay](relay.md) | The RTR session of a router without caches runs through its BGP peers | Such a router stays fresh, and needs no fallback |
 | [unsigned-fallback](unsigned-fallback.md) | A router that cannot get a key asks for those routes unsigned | A cut-off router loses none of 950,000 routes |
 | [one-fallback](one-fallback.md) | Only a stale router takes a session unsigned; `retired` is a derived label | Four messages and three reasons fewer |
+| [path-keys](path-keys.md) | A stale router names the keys of the routes that it sends unsigned | Bugs 247, 259 and 404 are fixed without the relay |
 | [retired-keys](retired-keys.md) | Routes under a retired key stay as unsigned ones; revoked signers are asked too | Four reproductions lose no route |
 | [withdrawn-keys](withdrawn-keys.md) | Views remember withdrawn keys for 90 days and carry retired ones | No revoked route returns behind a standard cache |
 

@@ -23,4 +23,4 @@ The cost is that delay, for routes that the peer does not retain.
 **Attempt.** A build held the first table for 2.5 cycles, and the script passed. But without any revocation, the peer's restart then cost all 50 valid routes
 for 2.5 cycles (12.7 s instead of 1.5 s), which is 25 minutes by default. That breaks P5 for a whole table at each session start, so it was dropped.
 
-**Fixed by the relay,** through which the neighbour learns of the revocation itself. The list of stale keys and the delay are [deleted](one-fallback.md). With `--cut-off` the script blocks the relay too, and shows what remains as a documented limit of a router without any path to a cache.
+**Fixed by the relay,** through which the neighbour learns of the revocation itself. The list of stale keys and the delay are [deleted](one-fallback.md). With `--cut-off` the script blocks the relay too. That case is fixed by [path keys](path-keys.md).

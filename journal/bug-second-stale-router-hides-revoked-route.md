@@ -22,4 +22,4 @@ routers applied their peers' lists to that. The script passed. It was undone, be
 
 The same tester found bug 396, a remainder: each new session still supplied the revoked routes briefly. That is part of this bug again.
 
-**Fixed by the relay,** which crosses any number of routers and which no peer can falsify. With `--cut-off` the script blocks the relay too, and shows what remains as a documented limit of a router without any path to a cache.
+**Fixed by the relay,** which crosses any number of routers and which no peer can falsify. With `--cut-off` the script blocks the relay too. That case is fixed by [path keys](path-keys.md).

@@ -21,4 +21,4 @@ view valid, although keys must be withdrawn while caches are partitioned. Any pe
 nothing shows it. Here it loses them until the re-sign, against P2, and only if that takes over 1.5 cycles. P4 comes first, as for
 [bug 72](bug-skipped-router-drops-routes-on-return.md), so the fix stays.
 
-**Fixed by the relay,** through which the router reports its routes, so the drain waits. With `--cut-off` the script blocks the relay too, and shows what remains as a documented limit of a router without any path to a cache.
+**Fixed by the relay,** through which the router reports its routes, so the drain waits. With `--cut-off` the script blocks the relay too. That case is fixed by [path keys](path-keys.md).

@@ -49,7 +49,7 @@ func TestSignerThatStopsSigningReadmitsNoRouteWithARevokedEarlierHop(t *testing.
 				star.rollKey(router, "--emergency")
 			}
 			expected := api.RouteSummary{
-				Best: api.BestCounts{Unsigned: 1}, Received: api.ReceivedCounts{Unsigned: 1},
+				Best: api.BestCounts{Unsigned: 1}, Received: api.ReceivedCounts{Unsigned: 1, Invalid: starPrefixCount},
 			}
 			star.waitForRouter("c", "only b's own prefix", func(status api.RouterStatus) bool { return status.Routes == expected })
 			require.Never(t, func() bool {

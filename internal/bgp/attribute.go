@@ -34,6 +34,8 @@ const (
 	attributeLargeCommunities        = 32
 	attributeBGPsecPath              = 33
 	attributeOnlyToCustomer          = 35
+	// attributePathKeys is the code for development (RFC 2042). A transitive attribute with that code belongs to another user.
+	attributePathKeys = 255
 )
 
 // Values of Attributes.Origin.
@@ -74,6 +76,8 @@ type Attributes struct {
 	Transitive []byte
 	// BGPsecPath is the BGPsec_PATH value, or nil for an unsigned route.
 	BGPsecPath []byte
+	// PathKeys holds the records of bgpsec.AppendPathKey. It is parsed and encoded only with Encoding.PathKeys.
+	PathKeys []byte
 }
 
 // splitAttribute returns the value of the first attribute of data, and the

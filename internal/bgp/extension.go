@@ -17,7 +17,7 @@ const (
 	FeaturePacked
 	_
 	_
-	// FeatureMissingKeys lets a router name revoked keys. A peer with a stale view neither signs with them nor sends their routes unsigned.
+	// FeatureMissingKeys lets a router name revoked keys. A peer that has missed the revocation of its key stops signing with it.
 	FeatureMissingKeys
 	_
 	// FeatureRelay lets a router reach its caches through the peer.
@@ -26,6 +26,8 @@ const (
 	FeatureAwaitsView
 	// FeatureRestartRounds lets routers that restart together find out when their tables are complete.
 	FeatureRestartRounds Features = 0x1000
+	// FeaturePathKeys lets an unsigned route name the keys of the signatures that were removed from it.
+	FeaturePathKeys Features = 0x2000
 )
 
 // FeatureReplacementQuery lets a router ask an iBGP peer whether a withdrawal would leave it without a route.

@@ -151,6 +151,9 @@ func AppendAttributes(dst []byte, encoding Encoding, attributes *Attributes, nex
 		// Extended Length is always set, because another implementation crashes without it.
 		dst = append(append(dst, flagOptional|flagExtendedLength, attributeBGPsecPath, byte(len(path)>>8), byte(len(path))), path...)
 	}
+	if len(attributes.PathKeys) > 0 && encoding.PathKeys {
+		dst = appendAttribute(dst, flagOptional, attributePathKeys, attributes.PathKeys)
+	}
 	return dst
 }
 

@@ -14,6 +14,8 @@ type Encoding struct {
 	BGPsec [FamilyCount]bool
 	// ExtendedMessages is true if both sides offered RFC 8654.
 	ExtendedMessages bool
+	// PathKeys is true if both sides offered FeaturePathKeys.
+	PathKeys bool
 }
 
 // GetMaxMessageLength returns the limit on a message that is sent, header included.
@@ -143,6 +145,10 @@ func (p *updateParser) parseAttributes(update *Update, data []byte) error {
 		}
 		flags, code := data[0], data[1]
 		category := flags & flagsOptionalTransitive
+		if code == attributePathKeys && category == flagOptional && p.encoding.PathKeys {
+			update.Attributes.PathKeys, data = value, rest
+			continue
+		}
 		isDuplicate := p.hasSeen(code)
 		p.seenCodes[code/64] |= 1 << (code % 64)
 		switch {

@@ -31,6 +31,7 @@ type originValidator struct {
 
 func (*originValidator) FindKey(model.KeyID) (*ingress.Key, bool) { return nil, false }
 
+func (*originValidator) RejectsPathKey(model.KeyID, time.Duration) bool   { return false }
 func (*originValidator) ProvesKeyMissing(model.KeyID, time.Duration) bool { return true }
 
 func (v *originValidator) ValidateOrigin(prefix bgp.Prefix, _ uint32) roa.State {

@@ -115,7 +115,9 @@ func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *v
 	result.Communities = bgp.GetCommunities(stored.Transitive)
 	result.ASPath = []uint32{}
 	result.Hops = []api.RouteHop{}
-	for _, hop := range recorder.AppendHops(nil, &stored.Attributes) {
+	hops := recorder.AppendHops(nil, &stored.Attributes)
+	recorder.AddPathKeys(hops, stored.PathKeys)
+	for _, hop := range hops {
 		result.ASPath = append(result.ASPath, slices.Repeat([]uint32{hop.ASN}, int(hop.PCount))...)
 		if last := len(result.Hops) - 1; len(stored.Hops) == 0 && last >= 0 && result.Hops[last].ASN == hop.ASN {
 			result.Hops[last].Count++

@@ -53,13 +53,14 @@ func (f *peerFallback) isActive() bool { return f.unknownKey.Load() != nil }
 func (r *router) runFallback(ctx context.Context) error {
 	firstViewDeadline := clock.Now() + r.computeViewWait()
 	var announced []model.KeyID
+	wasFresh := false
 	for {
 		current := r.views.getAppliedSnapshot()
-		if !slices.Equal(announced, current.missingKeys) {
-			announced = current.missingKeys
+		freshTime := current.getFreshTime()
+		if isFresh := freshTime > 0; isFresh != wasFresh || !slices.Equal(announced, current.missingKeys) {
+			announced, wasFresh = current.missingKeys, isFresh
 			r.announceMissingKeys()
 		}
-		freshTime := current.getFreshTime()
 		if current.view == nil {
 			freshTime = firstViewDeadline - clock.Now()
 		}

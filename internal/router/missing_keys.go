@@ -14,7 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/router/fallback"
 )
 
-// This file tells Pathseal peers which keys are revoked, and applies their lists where the router may have missed a revocation.
+// This file tells Pathseal peers which keys are revoked, and tells each sender whether the router may have missed a revocation.
 
 const (
 	// maxAnnouncedKeyCount bounds the missing keys that the router names.
@@ -46,7 +46,7 @@ func (s *validationSnapshot) listMissingKeys() []model.KeyID {
 	return sortedset.New(ids[:min(len(ids), maxAnnouncedKeyCount)], model.KeyID.Compare)
 }
 
-// announceMissingKeys follows a change of the applied snapshot's missingKeys.
+// announceMissingKeys follows a change of the applied snapshot's missingKeys or freshness.
 func (r *router) announceMissingKeys() {
 	for _, established := range r.peers.listLinks() {
 		notify.Send(established.missingKeys.changed)
@@ -58,7 +58,7 @@ func (l *link) exchangesMissingKeys() bool {
 	return l.session.Features.Has(bgp.FeatureMissingKeys) && !l.session.Remote.Features.Has(bgp.FeatureKeyRequests)
 }
 
-// waitForMissingKeys precedes a session's first table, so that it has no route that the peer's list excludes.
+// waitForMissingKeys precedes a session's first table, so that it has its path keys, and no signature of the router that the peer rejects.
 func (l *link) waitForMissingKeys() {
 	if l.exchangesMissingKeys() {
 		select {
@@ -83,6 +83,7 @@ func (l *link) receiveMissingKeys(body []byte) error {
 func (l *link) exchangeMissingKeys() {
 	r := l.peer.router
 	var sent, applied []model.KeyID
+	wasOutdated := false
 	endOfFirstList := bgp.AppendExtension(nil, bgp.SubtypeMissingKeys, nil)
 	for l.exchangesMissingKeys() {
 		current := r.views.getAppliedSnapshot()
@@ -93,14 +94,15 @@ func (l *link) exchangeMissingKeys() {
 		}
 		sent, endOfFirstList = current.missingKeys, nil
 		freshTime := current.getFreshTime()
-		received, hasFirstList := l.evaluateMissingKeys(freshTime > 0 || current.view == nil)
+		rejected, hasFirstList := l.evaluateMissingKeys(current)
 		changed, delay := l.missingKeys.changed, r.cycle.PollInterval()
 		if current.view != nil {
 			delay = min(cmp.Or(max(freshTime, 0), r.cycle.RefreshTimeout()), delay)
 		}
-		if !slices.Equal(received, applied) {
-			l.sender.SetWithheldKeys(received)
-			applied = received
+		if isOutdated := freshTime <= 0 || len(rejected) > 0; isOutdated != wasOutdated || !slices.Equal(rejected, applied) {
+			l.sender.SetViewOutdated(isOutdated)
+			l.sender.SetRejectedKeys(rejected)
+			applied, wasOutdated = rejected, isOutdated
 			changed, delay = nil, r.cycle.RefreshTimeout()/missingKeyChangesPerTimeout
 		}
 		if hasFirstList && !isClosed(l.missingKeys.applied) {
@@ -115,9 +117,9 @@ func (l *link) exchangeMissingKeys() {
 	}
 }
 
-// evaluateMissingKeys tells the signer of the peer's list. It returns that list if the router may have missed its revocations.
-// isCurrent is false under a stale view.
-func (l *link) evaluateMissingKeys(isCurrent bool) (ids []model.KeyID, hasFirstList bool) {
+// evaluateMissingKeys tells the signer of the peer's list. If that has a key which the router has signed with, it returns
+// those of the network's keys in current that the list has.
+func (l *link) evaluateMissingKeys(current *validationSnapshot) (rejected []model.KeyID, hasFirstList bool) {
 	r := l.peer.router
 	l.missingKeys.mutex.Lock()
 	defer l.missingKeys.mutex.Unlock()
@@ -129,8 +131,10 @@ func (l *link) evaluateMissingKeys(isCurrent bool) (ids []model.KeyID, hasFirstL
 		r.viewClient.RequestQuery()
 		notify.Send(r.signals.monitor)
 	}
-	if !isCurrent || isAffected {
-		ids = l.missingKeys.received.ListKeys()
+	if isAffected {
+		rejected = slices.DeleteFunc(l.missingKeys.received.ListKeys(), func(id model.KeyID) bool {
+			return id.ASN != r.config.ASN || len(current.view.FindKeys(id)) == 0
+		})
 	}
-	return ids, l.missingKeys.hasFirstList
+	return rejected, l.missingKeys.hasFirstList
 }

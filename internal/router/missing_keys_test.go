@@ -41,7 +41,7 @@ func (p *testPeer) waitForMissingKeys(expected ...*testKey) {
 // startSigner returns a router with routes 0 and 1, of which only the first is under originKey.
 func startSigner(t *testing.T, cycle time.Duration) (h *harness, upstream, downstream, legacy *testPeer) {
 	h = newHarness(t, cycle)
-	h.peerFeatures = bgp.FeatureMissingKeys
+	h.peerFeatures = bgp.FeatureMissingKeys | bgp.FeaturePathKeys
 	upstream, downstream, legacy = h.startFabric()
 	for _, peer := range []*testPeer{upstream, downstream, legacy} {
 		peer.endFirstList()
@@ -67,33 +67,7 @@ func TestRouterNamesRevokedKeysAndRetiredOnesAfterTheirPeriod(t *testing.T) {
 	h.connectPeer(upstreamASN, true).waitForMissingKeys(h.upstreamKey, h.originKey)
 }
 
-func TestStaleRouterThatStopsSigningWithdrawsTheRoutesWhoseKeyItsPeerSawRevoked(t *testing.T) {
-	h, upstream, downstream, legacy := startSigner(t, 2*time.Second)
-	newKey := newTestKey(t, originASN)
-	h.publishKeys(h.originKey, newKey, h.upstreamKey)
-	downstream.sendMissingKeys(h.originKey)
-	legacy.sendMissingKeys(h.originKey)
-	for _, peer := range []*testPeer{downstream, legacy} {
-		peer.waitForRoutes(1, nil)
-		assert.Empty(t, peer.getRoute(0).message)
-	}
-	assert.Equal(t, viewStale, h.getStatus().View.State)
-
-	upstream.announceRoutes(0, 1, newKey, h.upstreamKey)
-	downstream.waitForRoutes(2, nil)
-	legacy.waitForRoutes(2, nil)
-	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
-	downstream.waitForRoutes(1, nil)
-	legacy.waitForRoutes(1, nil)
-
-	// A fresh view vouches for the key again.
-	waitForValue(t, "route 0 received", true, func() bool {
-		h.publishKeys(h.originKey, h.upstreamKey)
-		return downstream.getRoute(0).message != ""
-	})
-}
-
-func TestFirstTableOfAStaleRouterThatDoesNotSignWaitsForMissingKeys(t *testing.T) {
+func TestFirstTableOfAStaleRouterThatDoesNotSignHasPathKeys(t *testing.T) {
 	h := newHarness(t, 2*time.Second)
 	h.startSigningRouter(nil)
 	upstream := h.connectPeer(upstreamASN, true)
@@ -101,14 +75,14 @@ func TestFirstTableOfAStaleRouterThatDoesNotSignWaitsForMissingKeys(t *testing.T
 	upstream.announceRoutes(1, 2, h.upstreamKey)
 	h.publishKeys(h.originKey, h.upstreamKey)
 	h.waitForReceived(api.ReceivedCounts{Stale: 2})
-	h.peerFeatures = bgp.FeatureMissingKeys
+	h.peerFeatures = bgp.FeatureMissingKeys | bgp.FeaturePathKeys
 	downstream := h.connectPeer(signedASN, true)
 	h.peerFeatures |= bgp.FeatureKeyRequests // Such a peer sends no list.
 	h.connectPeer(legacyASN, true).waitForRoutes(2, nil)
-	downstream.sendMissingKeys(h.originKey)
 	downstream.endFirstList()
-	downstream.waitForRoutes(1, nil)
-	assert.Equal(t, 1, readField(downstream, &downstream.updateCount))
+	downstream.waitForPathKeys(0, h.upstreamKey, h.originKey)
+	downstream.waitForPathKeys(1, h.upstreamKey)
+	assert.Equal(t, 2, readField(downstream, &downstream.updateCount))
 }
 
 func TestStaleRouterKeepsSigningTheRoutesUnderAMissingKey(t *testing.T) {
@@ -129,8 +103,8 @@ func TestPeerThatNamesTheKeyOfAFreshRouterAffectsOnlyItsOwnSession(t *testing.T)
 	downstream.waitForRoutes(3, h.key)
 
 	downstream.sendMissingKeys(h.key, h.originKey)
-	downstream.waitForRoutes(2, nil)
-	assert.Empty(t, downstream.getRoute(0).message, "route 0 has a revoked earlier hop")
+	downstream.waitForRoutes(3, nil)
+	downstream.waitForPathKeys(0, h.upstreamKey, h.originKey)
 	downstream.sendAndWait(fallback.AppendMissingKeys(nil, listKeyIDs([]*testKey{h.key, h.originKey}), nil))
 	downstream.waitForRoutes(3, h.key)
 }

@@ -108,7 +108,7 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 		capabilities.Features |= bgp.FeatureAwaitsView
 	}
 	if r.config.BGPsec {
-		capabilities.Features |= bgp.FeatureBGPsecConfigured | bgp.FeaturePacked
+		capabilities.Features |= bgp.FeatureBGPsecConfigured | bgp.FeaturePacked | bgp.FeaturePathKeys
 	}
 	if credentials := r.signing.credentials; r.config.BGPsec && credentials != nil {
 		capabilities.ReporterID = api.ComputeReporterID(credentials.Identity().ASN, credentials.Identity().Name)

@@ -26,6 +26,7 @@ type receivedRoute struct {
 	ski         model.SKI
 	asPath      []uint32
 	communities []string
+	pathKeys    []model.KeyID
 	// message is the body of the UPDATE.
 	message string
 }
@@ -151,6 +152,7 @@ func (p *testPeer) applyStandardMessage(message bgp.Message, encoding bgp.Encodi
 		asPath = bgpsec.AppendASPath(nil, path.Hops)
 	}
 	route.asPath = bgp.AppendASNs(nil, asPath)
+	route.pathKeys, _ = bgpsec.ParsePathKeys(nil, update.Attributes.PathKeys)
 	route.message = string(message.Body)
 	p.withdrawalCount += len(update.Withdrawn)
 	for _, prefix := range update.Withdrawn {
@@ -210,7 +212,8 @@ func (p *testPeer) send(messages []byte) {
 }
 
 func (p *testPeer) encodeAnnouncements(dst []byte, attributes bgp.Attributes, prefixes ...bgp.Prefix) []byte {
-	dst, _ = bgp.AppendAnnouncements(dst, bgp.Encoding{FourByteASN: true}, &attributes, netip.MustParseAddr("192.0.2.9"), prefixes)
+	encoding := bgp.Encoding{FourByteASN: true, PathKeys: true}
+	dst, _ = bgp.AppendAnnouncements(dst, encoding, &attributes, netip.MustParseAddr("192.0.2.9"), prefixes)
 	return dst
 }
 

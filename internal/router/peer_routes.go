@@ -173,6 +173,8 @@ func describeRejection(tx *rib.ReadTx, route rib.Route, sender *peer) string {
 		return new(policy.Import).Describe(route.Reason)
 	case route.State == model.RoutePending:
 		return "a hop's key is not in the view yet"
+	case route.State == model.RouteInvalid && tx.CountHops(route.Path) == 0:
+		return "a router with a stale view has removed the signature of a withdrawn key"
 	case route.State == model.RouteInvalid:
 		return "a hop has a bad signature, or a withdrawn or unknown key"
 	case !tx.IsResolvable(route.Path) && tx.GetHeader(route.Path).NextHop.Interface != 0:

@@ -1,6 +1,9 @@
 package router
 
 import (
+	"slices"
+
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -9,7 +12,7 @@ import (
 )
 
 // revalidateForView re-evaluates the stored routes whose state the switch to work.current can change,
-// other than the usable ones that lost a key.
+// other than the valid ones that lost a key.
 func (a *viewApplier) revalidateForView(work *revalidation) {
 	current, delayed := a.delayed.splitReceivers(a.ingress.ListReceivers())
 	a.delayRevalidation(delayed, work)
@@ -37,7 +40,27 @@ func (w *revalidation) listSteps(receivers []*ingress.Receiver) (steps []ingress
 			return route.State == model.RoutePending && w.current.ProvesKeyMissing(model.KeyID{}, tx.GetArrivalTime(route))
 		},
 	})
-	return steps
+	return append(steps, w.current.newPathKeyStep())
+}
+
+// newPathKeyStep returns the step for the unsigned routes with a path key that s rejects.
+func (s *validationSnapshot) newPathKeyStep() ingress.RevalidationStep {
+	var keys rib.KeySet
+	return ingress.RevalidationStep{
+		Cause: transition.CauseKeyRemoved,
+		GetScope: func(tx *rib.ReadTx) rib.Scope {
+			if !tx.HasPathKeyRoutes() {
+				return rib.Scope{}
+			}
+			now := clock.Now()
+			ids := slices.DeleteFunc(tx.ListKeysInUse(), func(id model.KeyID) bool { return !s.RejectsPathKey(id, now) })
+			keys = rib.NewKeySet(ids)
+			return tx.GetKeyScope(ids...)
+		},
+		Matches: func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+			return route.State == model.RouteUnsigned && tx.DependsOn(route.Path, keys)
+		},
+	}
 }
 
 // appendKeyStep appends a step for the routes that match and depend on one of ids.

@@ -104,6 +104,17 @@ func (s *validationSnapshot) ProvesKeyMissing(id model.KeyID, arrivalTime time.D
 	return s.view.IsReadAfter(arrivalTime, id.ASN, s.cycle)
 }
 
+// RejectsPathKey implements ingress.Validator. The key was in a view that is stale or older than the router's,
+// so a view that was still fresh at arrivalTime lacks it only if it has been revoked.
+func (s *validationSnapshot) RejectsPathKey(id model.KeyID, arrivalTime time.Duration) bool {
+	key, isWithdrawn := s.FindKey(id)
+	if key != nil || s.view == nil {
+		return false
+	}
+	isFresh := s.view.ComputeFreshTime(s.cycle, max(arrivalTime, s.view.ReadAt)) > 0
+	return isWithdrawn || isFresh && !slices.Contains(s.view.DegradedASNs, id.ASN)
+}
+
 // ValidateOrigin implements ingress.Validator.
 func (s *validationSnapshot) ValidateOrigin(prefix bgp.Prefix, originASN uint32) roa.State {
 	if s.origins.IsEmpty() {

@@ -94,6 +94,7 @@ type batch struct {
 	key            *SigningKey
 	signatureCache *signatureCache
 	write          *pendingWrite
+	sendsPathKeys  bool
 	// size counts the prefixes and words visited, and weight the work for signatures.
 	size, weight int
 
@@ -124,6 +125,7 @@ func newBatch(s *Sender, pools *batchPools) *batch {
 	b.sender = s
 	b.export = s.GetExport()
 	b.key = s.getSigningKey()
+	b.sendsPathKeys = s.sendsPathKeys
 	b.signatureCache = s.signatureCache
 	b.write = pools.writes.Get()
 	b.write.pools = pools
@@ -157,7 +159,8 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 	}
 	b.write.words = append(b.write.words, word.setWord)
 	needsUpdate := word.changed | word.otherFormat | s.sentUnsigned.GetWord(word.index) | ^s.queue.advertised.GetWord(word.index)
-	// A re-sign changes nothing for a peer that gets the route unsigned, unless the new format is the cause of that.
+	// A re-sign changes nothing for a peer that gets the route unsigned, unless the new format is the cause of that,
+	// or the route has path keys.
 	needsUnsigned := word.changed | word.otherFormat&^s.sentUnsigned.GetWord(word.index)
 	b.size += bits.OnesCount64(word.mask)
 	for mask := word.mask; mask != 0; mask &= mask - 1 {
@@ -180,7 +183,7 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 			}
 		}
 		canBeSigned := s.canBeSigned(key) && (key.format != formatPacked || s.sendsPacked)
-		if needsUnsigned&bit == 0 && !canBeSigned && !s.isWithheld(tx, key) {
+		if needsUnsigned&bit == 0 && !canBeSigned && !s.sendsPathKeys {
 			// The format may have become the cause since the route was sent unsigned.
 			if s.canBeSigned(key) && s.sentUnsigned.Contains(index) {
 				s.unconvertible.Add(index)
@@ -296,11 +299,6 @@ func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
 		}
 		if position == len(b.groups) {
 			b.addGroup(tx, routes, decision, position == firstGroup)
-		}
-		if !b.groups[position].isSigned && s.isWithheld(tx, routes.runKey) {
-			s.queue.withheld.Add(route.index)
-			b.addWithdrawal(route.index, route.prefix)
-			continue
 		}
 		b.addAnnouncement(tx, current, position)
 	}

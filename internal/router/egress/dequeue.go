@@ -70,7 +70,7 @@ func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
 		change := &changes[position]
 		word := setWord{change.WordIndex, change.Mask}
 		switch {
-		case change.Kind.IsResign() && !s.SendsBGPsec() && len(s.withheldKeys) == 0:
+		case change.Kind.IsResign() && !s.SendsBGPsec() && !s.sendsPathKeys:
 			continue // A re-signing storm ends at the island's edge.
 		case change.Kind == rib.ChangeSignatures:
 			queue.addReceivedResigns(word)

@@ -14,6 +14,7 @@ type encoder struct {
 	oversized     map[bgp.Prefix]bool
 	path          []byte
 	prependedPath []byte
+	pathKeys      []byte
 	packedEncoder packed.Encoder
 }
 
@@ -58,7 +59,10 @@ func (b *batch) encodeMessages() *pendingWrite {
 // appendUpdates reports false if the attributes do not fit in a message.
 func (b *batch) appendUpdates(group *group, asPath, bgpsecPath []byte, prefixes []bgp.Prefix) (fits bool) {
 	attributes := &group.outgoing.Attributes
-	attributes.ASPath, attributes.BGPsecPath = asPath, bgpsecPath
+	attributes.ASPath, attributes.BGPsecPath, attributes.PathKeys = asPath, bgpsecPath, nil
+	if bgpsecPath == nil {
+		attributes.PathKeys = b.encodePathKeys(group)
+	}
 	b.write.messages, fits = bgp.AppendAnnouncements(b.write.messages, b.sender.session.Encoding, attributes, group.outgoing.NextHop, prefixes)
 	return fits
 }

@@ -64,8 +64,6 @@ type outputQueue struct {
 	postponed rib.Set
 	// These qualify the next dequeue of a prefix; see dequeuedWord.
 	resigned, resignedRepeatedly, otherFormat rib.Set
-	// withheld holds at least the prefixes that are not advertised because of the keys of their routes.
-	withheld rib.Set
 	// uncompared holds the prefixes for which a new export policy may give another result.
 	uncompared rib.Set
 	// firstTable holds the queued prefixes that End-of-RIB must follow.
@@ -130,9 +128,6 @@ func (q *outputQueue) markAwaitedChanges() {
 
 // addReceivedResigns queues the advertised prefixes of word, whose selected routes have new signatures.
 func (q *outputQueue) addReceivedResigns(word setWord) {
-	if q.withheld.Len() > 0 {
-		q.addChanges(laneBulk, setWord{word.index, q.withheld.RemoveWord(word.index, word.mask)})
-	}
 	mask := word.mask & q.advertised.GetWord(word.index)
 	if mask == 0 {
 		return
@@ -207,12 +202,6 @@ func (q *outputQueue) postpone(word setWord) {
 func (q *outputQueue) releasePostponed() {
 	q.lanes[laneResigns].AddSet(&q.postponed)
 	q.postponed = rib.Set{}
-}
-
-// releaseWithheld queues the withheld prefixes, whose routes may have become sendable.
-func (q *outputQueue) releaseWithheld() {
-	q.addBulkChanges(&q.withheld)
-	q.withheld = rib.Set{}
 }
 
 // beginComparison follows a change of the export policy. Until finishComparison has named a prefix below limit,

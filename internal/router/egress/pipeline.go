@@ -159,7 +159,6 @@ func (p *Pipeline) SetSigningKey(tx *rib.Tx, key *SigningKey) {
 			continue
 		}
 		sender.queue.resignAdvertised(laneResigns)
-		sender.queue.releaseWithheld()
 		if previous != nil && sender.sentKeys[p.getKeyID(previous)] {
 			sender.queue.resignAdvertised(laneRetiredKey)
 			sender.retiredSKIs = append(sender.retiredSKIs, previous.SKI)

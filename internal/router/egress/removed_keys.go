@@ -1,42 +1,72 @@
 package egress
 
 import (
-	"slices"
-
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
-// SetWithheldKeys names all keys whose valid routes are withdrawn where they would be sent without signatures.
-// If one is the router's signing key, the peer gets every route that way. It returns once the routes that this changes are queued.
-func (s *Sender) SetWithheldKeys(ids []model.KeyID) {
-	var added []model.KeyID
+// SetRejectedKeys names the router's keys that the peer rejects. While it signs with one, the peer gets every route unsigned.
+func (s *Sender) SetRejectedKeys(ids []model.KeyID) {
 	s.changeQueues(func(*rib.ReadTx) {
-		added = slices.DeleteFunc(slices.Clone(ids), func(id model.KeyID) bool { return s.withheldKeys[id] })
 		previousKey := s.getSigningKey()
-		s.withheldKeys = rib.NewKeySet(ids)
+		s.rejectedKeys = rib.NewKeySet(ids)
 		if s.isSigning() && s.getSigningKey() != previousKey {
 			s.queue.addBulkChanges(s.queue.advertised)
 		}
-		s.queue.releaseWithheld()
 	})
-	affected := s.pipeline.findDependents(added)
-	s.changeQueues(func(*rib.ReadTx) { s.queue.addAdvertisedChanges(affected) })
 }
 
 // getSigningKey returns nil if the router does not sign, or if the peer would reject its key.
 func (s *Sender) getSigningKey() *SigningKey {
 	p := s.pipeline
-	if len(s.withheldKeys) > 0 && p.key != nil && s.withheldKeys[p.getKeyID(p.key)] {
+	if len(s.rejectedKeys) > 0 && p.key != nil && s.rejectedKeys[p.getKeyID(p.key)] {
 		return nil
 	}
 	return p.key
 }
 
-// isWithheld reports whether SetWithheldKeys forbids sending the routes of a run without signatures.
-func (s *Sender) isWithheld(tx *rib.ReadTx, key runKey) bool {
-	return key.path != 0 && tx.DependsOn(key.path, s.withheldKeys)
+// SetViewOutdated tells the sender whether the router may have missed a revocation. If so, the routes that it sends unsigned
+// name their keys, for the peer to check. It returns once the routes that this changes are queued.
+func (s *Sender) SetViewOutdated(isOutdated bool) {
+	isChanged := false
+	s.accessState(func(*rib.ReadTx) {
+		isChanged = s.session.Encoding.PathKeys && s.sendsPathKeys != isOutdated
+		if isChanged {
+			s.sendsPathKeys = isOutdated
+		}
+	})
+	if !isChanged {
+		return
+	}
+	var unsigned rib.Set
+	withKeys := s.pipeline.findPrefixes(rib.WholeTable(), func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
+		hasKeys := tx.CountKeys(route.Path) > 0
+		if hasKeys && !s.canBeSigned(runKey{state: route.State, family: tx.GetPrefix(index).Family}) {
+			unsigned.Add(index)
+		}
+		return hasKeys
+	})
+	s.changeQueues(func(*rib.ReadTx) {
+		unsigned.AddIntersection(withKeys, &s.sentUnsigned)
+		s.queue.addAdvertisedChanges(&unsigned)
+	})
+}
+
+// encodePathKeys returns the path keys of a group that is sent unsigned. They are valid until the next call.
+func (b *batch) encodePathKeys(routes *group) []byte {
+	if !b.sendsPathKeys {
+		return nil
+	}
+	b.pathKeys = b.pathKeys[:0]
+	for _, hop := range routes.Hops {
+		b.pathKeys = bgpsec.AppendPathKey(b.pathKeys, model.KeyID{ASN: hop.ASN, SKI: hop.SKI})
+	}
+	for _, id := range routes.PathKeys {
+		b.pathKeys = bgpsec.AppendPathKey(b.pathKeys, id)
+	}
+	return b.pathKeys
 }
 
 // QueueRelabeledRoutes follows a rib.Tx.SetRetiredKeys that has added or removed ids. It returns once the advertised routes

@@ -51,11 +51,12 @@ type Sender struct {
 	// isBulkBlocked means that the last bulk dequeue found only unwritten or held prefixes.
 	isBulkBlocked bool
 	sentKeys      rib.KeySet
-	// withheldKeys are those of SetWithheldKeys.
-	withheldKeys rib.KeySet
-	retiredSKIs  []model.SKI
-	requested    requests
-	requestLimit requestLimit
+	// rejectedKeys are those of SetRejectedKeys, and sendsPathKeys follows SetViewOutdated.
+	rejectedKeys  rib.KeySet
+	sendsPathKeys bool
+	retiredSKIs   []model.SKI
+	requested     requests
+	requestLimit  requestLimit
 	// writes have been dequeued but not yet written.
 	writes []*pendingWrite
 	urgent urgentState

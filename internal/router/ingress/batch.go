@@ -178,7 +178,8 @@ func (b *batch) finishPath() int32 {
 
 func haveEqualAttributes(left, right *policy.Attributes) bool {
 	return bytes.Equal(left.ASPath, right.ASPath) && left.Header == right.Header && slices.Equal(left.Hops, right.Hops) &&
-		bytes.Equal(left.Transitive, right.Transitive) && bytes.Equal(left.ClusterList, right.ClusterList)
+		bytes.Equal(left.Transitive, right.Transitive) && bytes.Equal(left.ClusterList, right.ClusterList) &&
+		slices.Equal(left.PathKeys, right.PathKeys)
 }
 
 // addEntries adds entries whose BGPsec signatures, if any, the caller appends next.

@@ -76,7 +76,7 @@ func (b *batch) copyAttributes(path *policy.Attributes, family bgp.Family) {
 	path.Transitive = append(path.Transitive[:0], attributes.Transitive...)
 	path.ClusterList = append(path.ClusterList[:0], attributes.ClusterList...)
 	path.ASPath = append(path.ASPath[:0], attributes.ASPath...)
-	path.Hops = path.Hops[:0]
+	path.Hops, path.PathKeys = path.Hops[:0], path.PathKeys[:0]
 }
 
 // checkHops applies the checks of RFC 8205 section 5.2 that need neither a key nor the import policy.
@@ -92,11 +92,14 @@ func checkHops(hops []bgpsec.Hop) error {
 	return nil
 }
 
-// copySignedPath adds the BGPsec_PATH of b.update, if it has one, to path. An error means treat-as-withdraw.
-func (b *batch) copySignedPath(path *policy.Attributes) error {
+// copySignedPath adds the BGPsec_PATH of b.update, or else its path keys, to path. An error means treat-as-withdraw.
+func (b *batch) copySignedPath(path *policy.Attributes) (err error) {
 	b.parsedPath.Signatures = b.parsedPath.Signatures[:0]
 	if b.update.Attributes.BGPsecPath == nil {
-		return nil
+		if len(path.ASPath) > 0 {
+			path.PathKeys, err = bgpsec.ParsePathKeys(path.PathKeys, b.update.Attributes.PathKeys)
+		}
+		return err
 	}
 	if err := bgpsec.ParsePath(b.update.Attributes.BGPsecPath, &b.parsedPath); err != nil {
 		return err

@@ -27,6 +27,8 @@ type Validator interface {
 	// ProvesKeyMissing reports whether an unknown key makes a route that arrived at arrivalTime
 	// invalid, and not pending.
 	ProvesKeyMissing(id model.KeyID, arrivalTime time.Duration) bool
+	// RejectsPathKey reports whether a path key makes an unsigned route that arrived at arrivalTime invalid.
+	RejectsPathKey(id model.KeyID, arrivalTime time.Duration) bool
 	ValidateOrigin(prefix bgp.Prefix, originASN uint32) roa.State
 }
 

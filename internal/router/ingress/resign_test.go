@@ -62,6 +62,7 @@ func (*fixture) FindKey(id model.KeyID) (*Key, bool) {
 	return nil, id.SKI[0] > unknownKeyNumber
 }
 
+func (*fixture) RejectsPathKey(model.KeyID, time.Duration) bool   { return false }
 func (*fixture) ProvesKeyMissing(model.KeyID, time.Duration) bool { return false }
 func (*fixture) ValidateOrigin(bgp.Prefix, uint32) roa.State      { return roa.NotFound }
 

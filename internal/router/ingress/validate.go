@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"errors"
+	"slices"
 
 	"pathseal.example/pathseal/internal/base/pool"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
@@ -41,6 +42,8 @@ func (b *batch) classifyEntries() {
 			entry.state = model.RouteOriginInvalid
 		case decision.Reason != policy.ReasonAccepted:
 			entry.state = model.RouteFiltered
+		case slices.ContainsFunc(path.PathKeys, func(id model.KeyID) bool { return validator.RejectsPathKey(id, entry.arrivalTime) }):
+			entry.state = model.RouteInvalid
 		case !path.IsSigned() && len(path.Hops) == 0:
 			entry.state = model.RouteUnsigned
 		case len(path.Hops) == 0:

@@ -12,6 +12,7 @@ import (
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/model"
 )
 
 // Flags are the boolean attributes of a route.
@@ -93,6 +94,8 @@ type Attributes struct {
 	ASPath      []byte
 	Transitive  []byte
 	ClusterList []byte
+	// PathKeys, which only a route without Hops has, are the keys of the signatures that a router with a stale view has removed.
+	PathKeys []model.KeyID
 	// IsUnsigned is set for an export that counts as unsigned. A best external route over iBGP still has Hops.
 	IsUnsigned bool
 }

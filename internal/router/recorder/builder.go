@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
@@ -63,9 +64,16 @@ func (b *builder) addRoute(tx *rib.ReadTx, kind transition.Kind, route rib.Route
 	if route.Path != 0 {
 		pathKey = tx.GetFingerprint(route.Path)
 	}
+	showsPathKeys := route.State == model.RouteInvalid && tx.CountKeys(route.Path) > tx.CountHops(route.Path)
+	if showsPathKeys {
+		pathKey = max(^pathKey, 1)
+	}
 	if !b.encoder.HasPath(pathKey) {
 		tx.LoadReceived(route.Path, &b.attributes)
 		b.hops = AppendHops(b.hops[:0], &b.attributes)
+		if showsPathKeys {
+			AddPathKeys(b.hops, b.attributes.PathKeys)
+		}
 	}
 	if hasSignatures && route.Group != 0 {
 		b.addAttestations(tx, route.Group, &body)
@@ -102,4 +110,13 @@ func AppendHops(hops []transition.Hop, attributes *policy.Attributes) []transiti
 		hops = append(hops, transition.Hop{ASN: asn, PCount: 1})
 	}
 	return hops
+}
+
+// AddPathKeys gives each of the hops of an unsigned path the SKI of its network's path key, if there is one.
+func AddPathKeys(hops []transition.Hop, ids []model.KeyID) {
+	for index := range hops {
+		if position := slices.IndexFunc(ids, func(id model.KeyID) bool { return id.ASN == hops[index].ASN }); position >= 0 {
+			hops[index].SKI = ids[position].SKI
+		}
+	}
 }

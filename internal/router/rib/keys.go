@@ -6,7 +6,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 )
 
-// KeyUsage counts the stored routes that have a hop signed with a key.
+// KeyUsage counts the stored routes that have a key on a signed hop or among their path keys.
 type KeyUsage struct {
 	// RouteCount includes the routes in every state.
 	RouteCount, UsableCount, PendingCount int32
@@ -67,7 +67,7 @@ func (t *Tx) releaseSourceKey(offset uint32) {
 
 // countKeys adds delta routes to the usage of the keys of a path. Added ones extend the scope of those keys to index.
 func (t *Tx) countKeys(index Index, path PathID, state model.RouteState, delta int32) {
-	for _, hop := range t.getRecord(path).getHops() {
+	for _, hop := range t.getRecord(path).getKeys() {
 		sourceKey := &t.sourceKeys.getEntry(hop.getSourceKey()).value
 		sourceKey.addRoute(state, delta)
 		if state == model.RoutePending {
@@ -95,7 +95,7 @@ func (t *Tx) countKeys(index Index, path PathID, state model.RouteState, delta i
 
 // extendKeyScopes adds scope to that of each key of a path.
 func (t *Tx) extendKeyScopes(path PathID, scope *Scope) {
-	for _, hop := range t.getRecord(path).getHops() {
+	for _, hop := range t.getRecord(path).getKeys() {
 		t.keys.getEntry(t.sourceKeys.getEntry(hop.getSourceKey()).value.key).value.scope.Merge(*scope)
 	}
 }
@@ -196,7 +196,7 @@ func NewKeySet(ids []model.KeyID) KeySet {
 	return keys
 }
 
-// DependsOn reports whether a hop of the path is signed with one of keys.
+// DependsOn reports whether one of keys has signed a hop of the path, or is among its path keys.
 func (t *ReadTx) DependsOn(path PathID, keys KeySet) bool {
-	return len(keys) > 0 && slices.ContainsFunc(t.getRecord(path).getHops(), func(hop storedHop) bool { return keys[*t.getHopKey(hop)] })
+	return len(keys) > 0 && slices.ContainsFunc(t.getRecord(path).getKeys(), func(hop storedHop) bool { return keys[*t.getHopKey(hop)] })
 }

@@ -29,12 +29,14 @@ type headerValue struct {
 	nextHop uint32
 }
 
-// record is the stored form of a path. It is followed in memory by its hops, AS path, cluster list,
+// record is the stored form of a path. It is followed in memory by its hops or path keys, AS path, cluster list,
 // accepted transitive attributes and, if those were edited, the received ones.
 type record struct {
-	referenceCount                                     uint32
-	header                                             uint32
-	hopCount, asPathSize, transitiveSize, receivedSize uint16
+	referenceCount uint32
+	header         uint32
+	// keyCount is hopCount, or else the number of path keys.
+	hopCount, keyCount                       uint8
+	asPathSize, transitiveSize, receivedSize uint16
 }
 
 type storedHop struct {
@@ -56,13 +58,22 @@ func (r *record) getHops() []storedHop {
 	return unsafe.Slice((*storedHop)(unsafe.Add(unsafe.Pointer(r), recordSize)), r.hopCount)
 }
 
+// getKeys returns the hops of a signed path, or the path keys of an unsigned one.
+func (r *record) getKeys() []storedHop {
+	return unsafe.Slice((*storedHop)(unsafe.Add(unsafe.Pointer(r), recordSize)), r.keyCount)
+}
+
+func (r *record) hasPathKeys() bool { return r.keyCount > r.hopCount }
+
 // pathIndex finds the record with a given content.
 type pathIndex struct {
 	offsetIndex
 	wordCount int
 	// medCount is the number of headers with a MED.
 	medCount int
-	scratch  []uint64
+	// pathKeyRecordCount is the number of records with path keys.
+	pathKeyRecordCount int
+	scratch            []uint64
 }
 
 func (t *ReadTx) getRecord(id PathID) *record { return (*record)(unsafe.Pointer(&t.words.items[id])) }
@@ -71,20 +82,21 @@ func (t *ReadTx) getHeaderID(stored *record) *headerID { return &t.headers.getEn
 
 // getContent returns the bytes of a record after its reference count.
 func (t *ReadTx) getContent(r *record) []byte {
-	size := recordSize + int(r.hopCount)*storedHopSize + int(r.asPathSize) + int(t.getHeaderID(r).clusterListSize) +
+	size := recordSize + int(r.keyCount)*storedHopSize + int(r.asPathSize) + int(t.getHeaderID(r).clusterListSize) +
 		int(r.transitiveSize) + int(r.receivedSize)
 	return unsafe.Slice((*byte)(unsafe.Pointer(r)), size)[contentOffset:]
 }
 
-// getTail returns the bytes of a record after its hops.
+// getTail returns the bytes of a record after its keys.
 func (t *ReadTx) getTail(r *record) []byte {
-	return t.getContent(r)[recordSize-contentOffset+int(r.hopCount)*storedHopSize:]
+	return t.getContent(r)[recordSize-contentOffset+int(r.keyCount)*storedHopSize:]
 }
 
 // IsStorable reports whether a path is small enough for InternPath. Every path in an UPDATE of
 // 4,096 bytes is. accepted is nil for a rejected route.
 func IsStorable(received, accepted *policy.Attributes) bool {
-	size := len(received.ASPath) + len(received.ClusterList) + len(received.Transitive) + len(received.Hops)*storedHopSize
+	size := len(received.ASPath) + len(received.ClusterList) + len(received.Transitive) +
+		(len(received.Hops)+len(received.PathKeys))*storedHopSize
 	return size <= math.MaxUint16-recordSize && (accepted == nil || len(accepted.Transitive) <= math.MaxUint16)
 }
 
@@ -99,13 +111,14 @@ func (t *Tx) encodeRecord(source *Source, received, accepted *policy.Attributes)
 	header.accepted = accepted.Header
 	header.isEdited = !bytes.Equal(accepted.Transitive, received.Transitive)
 	fixed := record{
-		referenceCount: 1, header: t.acquireHeader(&header), hopCount: uint16(len(received.Hops)),
+		referenceCount: 1, header: t.acquireHeader(&header), hopCount: uint8(len(received.Hops)),
+		keyCount:   uint8(len(received.Hops) + len(received.PathKeys)),
 		asPathSize: uint16(len(received.ASPath)), transitiveSize: uint16(len(accepted.Transitive)),
 	}
 	if header.isEdited {
 		fixed.receivedSize = uint16(len(received.Transitive))
 	}
-	size := recordSize + len(received.Hops)*storedHopSize + len(received.ASPath) + len(received.ClusterList) + len(accepted.Transitive) +
+	size := recordSize + int(fixed.keyCount)*storedHopSize + len(received.ASPath) + len(received.ClusterList) + len(accepted.Transitive) +
 		int(fixed.receivedSize)
 	encoded := t.resizeScratch((size + wordSize - 1) / wordSize)
 	*encoded = fixed
@@ -114,6 +127,11 @@ func (t *Tx) encodeRecord(source *Source, received, accepted *policy.Attributes)
 		hop := &received.Hops[index]
 		hops[index] = storedHop{pCount: hop.PCount, flags: hop.Flags}
 		binary.NativeEndian.PutUint32(hops[index].sourceKey[:], t.acquireSourceKey(source, model.KeyID{ASN: hop.ASN, SKI: hop.SKI}))
+	}
+	for index, id := range received.PathKeys {
+		key := &encoded.getKeys()[index]
+		*key = storedHop{}
+		binary.NativeEndian.PutUint32(key.sourceKey[:], t.acquireSourceKey(source, id))
 	}
 	tail := t.getTail(encoded)
 	tail = tail[copy(tail, received.ASPath):]
@@ -159,6 +177,9 @@ func (t *Tx) internScratch(encoded *record) PathID {
 	copy(t.words.items[offset:], t.paths.scratch)
 	t.paths.insert(hash, offset)
 	t.paths.wordCount += wordCount
+	if encoded.hasPathKeys() {
+		t.paths.pathKeyRecordCount++
+	}
 	return PathID(offset)
 }
 
@@ -178,7 +199,7 @@ func (t *Tx) copyToScratch(id PathID) *record {
 	copy(t.paths.scratch, t.words.items[id:])
 	encoded.referenceCount = 1
 	t.headers.getEntry(encoded.header).referenceCount++
-	for _, hop := range encoded.getHops() {
+	for _, hop := range encoded.getKeys() {
 		t.sourceKeys.getEntry(hop.getSourceKey()).referenceCount++
 	}
 	return encoded
@@ -191,6 +212,9 @@ func (t *Tx) ReleasePath(id PathID) {
 	if stored.referenceCount == 0 {
 		t.paths.remove(uint32(maphash.Bytes(hashSeed, t.getContent(stored))), uint32(id))
 		t.paths.wordCount -= t.words.getBlockWords(uint32(id))
+		if stored.hasPathKeys() {
+			t.paths.pathKeyRecordCount--
+		}
 		t.releaseParts(stored)
 		t.words.release(uint32(id))
 	}
@@ -215,7 +239,7 @@ func (t *Tx) releaseParts(stored *record) {
 		t.paths.medCount -= int(flags & policy.FlagMED)
 		t.releaseNextHop(nextHop)
 	}
-	for _, hop := range stored.getHops() {
+	for _, hop := range stored.getKeys() {
 		t.releaseSourceKey(hop.getSourceKey())
 	}
 }

@@ -17,6 +17,12 @@ func (t *ReadTx) GetHeader(id PathID) policy.Header { return t.getHeaderID(t.get
 // CountHops returns the number of signed hops of a path.
 func (t *ReadTx) CountHops(id PathID) int { return int(t.getRecord(id).hopCount) }
 
+// CountKeys returns the number of signed hops or path keys of a path.
+func (t *ReadTx) CountKeys(id PathID) int { return int(t.getRecord(id).keyCount) }
+
+// HasPathKeyRoutes reports whether a stored route has policy.Attributes.PathKeys.
+func (t *ReadTx) HasPathKeyRoutes() bool { return t.paths.pathKeyRecordCount > 0 }
+
 // GetFingerprint returns a non-zero value that differs between paths, even if id is reused.
 func (t *ReadTx) GetFingerprint(id PathID) uint64 {
 	// The hash covers the offsets of keys, which can have another meaning after a removal.
@@ -56,6 +62,10 @@ func (t *ReadTx) loadPath(id PathID, attributes *policy.Attributes, isReceived b
 		key := t.getHopKey(hop)
 		attributes.Hops = append(attributes.Hops, bgpsec.Hop{ASN: key.ASN, PCount: hop.pCount, Flags: hop.flags, SKI: key.SKI})
 	}
+	attributes.PathKeys = attributes.PathKeys[:0]
+	for _, key := range stored.getKeys()[stored.hopCount:] {
+		attributes.PathKeys = append(attributes.PathKeys, *t.getHopKey(key))
+	}
 }
 
 // AppendAcceptedTransitive appends a path's transitive attributes after the import policy to dst.
@@ -77,7 +87,7 @@ func (t *ReadTx) isSamePath(left, right PathID) bool {
 	return left == right || bytes.Equal(t.getContent(t.getRecord(left)), t.getContent(t.getRecord(right)))
 }
 
-// isEqualExceptKeys reports whether two signed paths differ at most in the SKIs of their hops.
+// isEqualExceptKeys reports whether two paths differ at most in the SKIs of their hops, or in their path keys.
 func (t *ReadTx) isEqualExceptKeys(leftID, rightID PathID) bool {
 	left, right := t.getRecord(leftID), t.getRecord(rightID)
 	return leftID == rightID || left.header == right.header && left.transitiveSize == right.transitiveSize &&

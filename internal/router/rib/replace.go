@@ -81,7 +81,7 @@ func (t *Tx) countRoute(source *Source, index Index, stored candidate, delta int
 			source.counts.ClusterLoopCount += delta
 		}
 	}
-	if stored.isSigned() {
+	if stored.isSigned() || t.HasPathKeyRoutes() {
 		t.countKeys(index, t.getPath(stored), stored.getState(), int32(delta))
 	}
 }

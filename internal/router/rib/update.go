@@ -77,7 +77,8 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 			t.replaceRoutes(source, index, routePair{usable, latest}, routePair{usable, usable}, false)
 			return index, outcome
 		}
-	} else if usable.isSigned() && (usable.getState() == route.State || !route.State.IsUsable()) &&
+	} else if (usable.isSigned() || t.HasPathKeyRoutes() && usable.isPresent()) &&
+		(usable.getState() == route.State || usable.isSigned() && !route.State.IsUsable()) &&
 		(route.IsResign && usable == latest || t.isEqualExceptKeys(t.getPath(usable), route.Path)) {
 		outcome = OutcomeResigned
 		if usable == latest && route.State == model.RouteValid && usable.isBGPsec() && route.Group == 0 {
@@ -195,7 +196,7 @@ func (t *Tx) Withdraw(source *Source, index Index) bool {
 	return latest.isPresent()
 }
 
-// InvalidateDependents stops the use of the routes to a prefix that depend on one of keys. Each is
+// InvalidateDependents stops the use of the signed routes to a prefix that depend on one of keys. Each is
 // kept as invalid, unless a pending successor has superseded it.
 func (t *Tx) InvalidateDependents(index Index, keys KeySet) {
 	t.InvalidateMatchingDependents(index, keys, nil)

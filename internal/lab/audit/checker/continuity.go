@@ -156,7 +156,7 @@ func (c *logChecker) findCause(route *transition.Route) cause {
 	}
 	peer := c.findPeer(route.Peer)
 	switch {
-	case route.SignaturesOnly && route.WasUsable && isVerified(route.State):
+	case route.SignaturesOnly && route.WasUsable && (isVerified(route.State) || changesOnlyPathKeys(route)):
 		return cause{}
 	case route.Peer == "":
 		return cause{reason: c.explainOrigination(), needsReason: true}
@@ -183,6 +183,11 @@ func (c *logChecker) findCause(route *transition.Route) cause {
 		return cause{}
 	}
 	return c.findUpdateCause(route, peer)
+}
+
+// changesOnlyPathKeys reports whether a record with SignaturesOnly leaves an unsigned route in use.
+func changesOnlyPathKeys(route *transition.Route) bool {
+	return route.Usable && route.PreviousState == model.RouteUnsigned && route.State == model.RouteUnsigned
 }
 
 // findUpdateCause classifies a usable route that came, went or changed at the peer's instigation.

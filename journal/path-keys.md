@@ -1,0 +1,42 @@
+# Path keys
+
+## Problem
+
+Three bugs remained where a router has neither caches nor a relay, and sends signed routes unsigned. Each has the same cause: the only router that knows a route's keys
+is the one that cannot know their state. The list of missing keys carried the state to that router, and failed in three ways.
+
+| Bug | Why the list failed |
+|---|---|
+| [247](bug-cut-off-peer-supplies-revoked-route-to-new-router.md) | A router without a record of the revocation cannot name the key. |
+| [259](bug-second-stale-router-hides-revoked-route.md) | The list crosses one session, since passing it on would let any peer remove routes elsewhere. |
+| [404](bug-stale-router-withholds-retired-key.md) | No reporting router knew that it used the key, so the drain ended. |
+
+## Choice
+
+The keys travel with the route to a router that knows their state. The table stores them where a signed route has its hops, so the existing counts and scopes
+per key serve the drain, the stall detector, the revalidation and the audit's P4 check. A change of only those keys is a re-sign: it runs no selection.
+The withholding of routes by a peer's list is deleted, and the list now serves only a signer's own key.
+
+A fresh view that lacks a path key rejects the route at once, without a pending state or a record. The sender's view is over two cycles old, so the key was published before
+any view that is still fresh was read. A standard cache must deliver a key within those two cycles, as the stage gate already assumes. A sender with a fresh view names keys
+only while the peer names its signing key as revoked, and then the peer's view is the later one.
+
+| Option | Why not |
+|---|---|
+| v0.3.0's list of all keys of a stale view | Up to 1.6 MB per session, the first table precedes the answer, and it says nothing about which keys are in use. |
+| A list of the keys in use, passed on by stale routers | It persists in a loop, and the second router cannot tell which routes it concerns. |
+| The attribute, with withholding by the sender (commit dbc4071) | The drain still missed the routes, so it spread bug 404 to more routers. Each change of the attribute was a route change. |
+| Path keys under a fresh view too | Every re-signing storm would cross the island's edge. A fresh router withdraws revoked routes itself. |
+| The whole signed path in the attribute | Four times the bytes, and verification in both formats for an unsigned route. It would remove the cost below. |
+
+## Cost
+
+Path keys are not signed. A false one removes only the sender's own route, but it also holds a scheduled drain in the receiver's island. Before, that took a replay of a signed route,
+or a router's credentials. The remedy is the same: `gate_held` is raised, and `--allow-fallback` skips a stalled peer. Ignoring such routes instead loses them, which is bug 404.
+
+When a view turns stale or fresh, the router scans its table once per Pathseal session, and sends again the routes whose signatures it removes.
+
+## Tests
+
+The scripts `cut-off-peer-supplies-unrecorded-revoked-key`, `second-cut-off-router-hides-revoked-route` and `cut-off-router-withholds-retired-key` were expected failures, and
+pass unchanged. `internal/router/path_keys_test.go` covers each rule.
