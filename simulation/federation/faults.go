@@ -203,7 +203,8 @@ func (f *federation) impairNetwork(step scenario.Step, nodes []*node) error {
 }
 
 // recoverRepository follows docs/repository.md: it stops the replicas, and recovers from the longest log.
-func (f *federation) recoverRepository(id string, step scenario.Step, copies backups) error {
+// If sourceNames are given, it selects among those replicas.
+func (f *federation) recoverRepository(id string, step scenario.Step, copies backups, sourceNames ...string) error {
 	f.recoveryMutex.Lock()
 	defer f.recoveryMutex.Unlock()
 	record := inventory.FaultRecord{ID: id, Type: labscenario.TypeCrash}
@@ -227,7 +228,9 @@ func (f *federation) recoverRepository(id string, step scenario.Step, copies bac
 		for _, n := range present {
 			err = errors.Join(err, n.stopNode(scenario.ActionCrash), n.replaceDisk(step.Disk, copies))
 		}
-		source := f.findLongestLog(present)
+		source := f.findLongestLog(slices.DeleteFunc(slices.Clone(present), func(n *node) bool {
+			return len(sourceNames) > 0 && !slices.Contains(sourceNames, n.Name)
+		}))
 		arguments := []string{"repo", "recover", "--config", f.lab.ResolvePath(source.ConfigFile)}
 		if len(absent) > 0 {
 			arguments = append(arguments, "--without", strings.Join(absentNames, ","))

@@ -1,8 +1,10 @@
 package federation
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -54,7 +56,21 @@ func (f *federation) recoverIfNeeded() error {
 	for _, replica := range f.listNodes(identity.RoleRepo) {
 		var status api.RepoStatus
 		if err := f.fetchJSON(replica, api.PathRepoStatus, &status); err != nil || status.Reason != "" || isRolledBack {
-			return f.recoverRepository("final recovery", scenario.Step{}, nil)
+			return cmp.Or(f.recoverRepository("final recovery", scenario.Step{}, nil), f.repeatRecoveryAtLongerLog())
+		}
+	}
+	return nil
+}
+
+var longerLogReason = regexp.MustCompile("lacks entries held by ([^;]+);")
+
+// repeatRecoveryAtLongerLog is step 4 of the manual's recovery. An epoch that has never served is the highest, but may lack writes.
+func (f *federation) repeatRecoveryAtLongerLog() error {
+	for _, replica := range f.listNodes(identity.RoleRepo) {
+		var status api.RepoStatus
+		_ = f.fetchJSON(replica, api.PathRepoStatus, &status) // waitForConvergence reports a replica that does not answer.
+		if match := longerLogReason.FindStringSubmatch(status.Reason); match != nil {
+			return f.recoverRepository("repeated recovery", scenario.Step{}, nil, strings.Split(match[1], ", ")...)
 		}
 	}
 	return nil
