@@ -5,8 +5,8 @@ router keys stay valid, and no federation node raises an alarm.
 
 Cause: a standby publishes its directory's TLS revocations, which need no lease. Only the active trust anchor can revoke the CA certificate.
 
-Open; see [the script](../knownissues/scripts/standby-publishes-partial-member-revocation). The command's error and the guide say to repeat it
-on the active host. The root has one CRL, so withholding it would also withhold a `tls revoke` of that directory.
+Fixed by the [federation log](federation-log.md#before-the-logs-start); see [the script](../knownissues/scripts/standby-publishes-partial-member-revocation).
+The root has one CRL, so withholding it would also withhold a `tls revoke` of that directory.
 
 Attempt: the standby watched its members directory and appended each request as `member_revoked`, which the repository accepted without the lease.
 The active trust anchor then withdrew the keys. The script passed, as did two earlier scripts that revoke at a standby and the repository's ledger

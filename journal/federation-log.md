@@ -35,10 +35,22 @@ and never a time after the present. A standby therefore commits nothing before i
 Each part of a member has its own time, and the fold compares it, so a replay after a fork follows the same rule. The first model let an enrolment
 reset both lists and never replaced a TLS authority alone; it missed that a queued request undid later changes of all three.
 
+## Without the repository
+
+`certify` first queued whenever the log did not answer, and succeeded with a warning. An outdated directory then issued a response for revoked keys (the
+rest of bug 50), or replaced an enrolment without `--replace`. Failing after the request is queued would leave the second, so the command now reads the log
+before it checks or queues anything. Only a directory that names no replica still queues: it has the same bytes as at the founding, when every guide's
+offline set-up needs that.
+
 ## Before the logs start
 
 Until every replica is upgraded there is no log. The trust anchor then applies the same events to the state that it would seed, in memory,
 and appends those that the ledger knows. Requests stay in the outbox, and their IDs make the second decision a no-op.
+A command succeeds once the active trust anchor has published its request and saved the state in the same directory.
+
+A standby cannot drain its outbox meanwhile, because v0.3.0 has no log to hold a request. In the documented order the trust anchor is upgraded last,
+so bug 438 then needs a trust anchor on v0.3.0. It also shows, with a failed command, at one that was upgraded before the replicas. The command could
+append `member_revoked` to v0.3.0's ledger as an operator; that would be code for an order of upgrades that the manual does not give.
 
 ## Future times
 

@@ -108,6 +108,11 @@ func (t *TrustAnchor) ProjectState() (projection Projection, err error) {
 	return projection, err
 }
 
+// IsCommitted reports whether the outbox has no request that still changes member asn.
+func (p Projection) IsCommitted(asn uint32) bool {
+	return slices.Equal(p.Members[asn].Requests, p.committed.Members[asn].Requests)
+}
+
 // CheckMemberFiles returns an error if the projection lacks a request for member asn, because its file is invalid.
 func (p Projection) CheckMemberFiles(asn uint32) error {
 	return p.invalid.joinErrors(fmt.Sprintf("as%d-", asn), fmt.Sprintf("as%d.", asn))

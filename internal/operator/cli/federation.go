@@ -102,8 +102,9 @@ func newFederationResponseCommand(
 			if err := answer(command, federation, enrolment.Exchange{ASN: asn, RequestPath: arguments[1], ResponsePath: responsePath}); err != nil {
 				return err
 			}
-			if cause := federation.GetConnectError(); cause != nil {
-				printWarnings(command, fmt.Sprintf("the change is queued until a trust anchor on %s commits it: %v", arguments[0], cause))
+			if federation.IsFounding() {
+				printWarnings(command, fmt.Sprintf("the change is queued until a trust anchor on %s commits it: %v",
+					arguments[0], federation.GetConnectError()))
 			}
 			return printWrittenFiles(command, responsePath)
 		})

@@ -94,6 +94,9 @@ func (f *Federation) answerRequest(
 	if err != nil {
 		return config.NewFileError(exchange.RequestPath, err)
 	}
+	if err := f.waitForRepository(ctx); err != nil {
+		return err
+	}
 	response := document{Type: responseType, ASN: asn, TAL: string(tal)}
 	err = updateAuthority(ctx, f.directory, func(root *identity.Authority) error {
 		if err := visitTrustFiles(f.directory, root.CheckRootNotRetired); err != nil {
@@ -117,30 +120,25 @@ func (f *Federation) answerRequest(
 			return err
 		}
 		admission.FormerTLSKeys = slices.DeleteFunc(listRecordedTLSKeys(root, asn), isRequestKey)
-		rpkiPEM, err := f.commitAdmission(ctx, known, admission)
-		if err != nil {
+		if _, err := f.anchor.QueueCertification(known, admission); err != nil {
 			return err
 		}
-		response.RPKI, response.TLS, response.TLSRoot = string(rpkiPEM), string(tlsPEM), string(root.RootPEM())
+		response.TLS, response.TLSRoot = string(tlsPEM), string(root.RootPEM())
 		return root.RecordCertificate(tlsPEM)
 	})
 	if err != nil {
 		return err
 	}
-	return writeDocument(exchange.ResponsePath, response)
-}
-
-// commitAdmission returns the PEM of the member's certificate. If the log cannot be reached, the request stays queued.
-func (f *Federation) commitAdmission(ctx context.Context, known anchor.Projection, admission anchor.Admission) ([]byte, error) {
-	if _, err := f.anchor.QueueCertification(known, admission); err != nil {
-		return nil, err
-	}
-	f.submitRequests(ctx)
-	next, err := f.anchor.ProjectState()
+	known, err := f.waitForCommit(ctx, asn) // Without the directory's lock, which a revocation needs.
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return f.anchor.IssueCertificate(next.State, admission.ASN, admission.Key.SKI)
+	rpkiPEM, err := f.anchor.IssueCertificate(known.State, asn, admission.Key.SKI)
+	if err != nil {
+		return err
+	}
+	response.RPKI = string(rpkiPEM)
+	return writeDocument(exchange.ResponsePath, response)
 }
 
 func listRecordedTLSKeys(root *identity.Authority, asn uint32) (keys []federation.TLSKey) {

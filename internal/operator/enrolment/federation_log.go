@@ -1,10 +1,15 @@
 package enrolment
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ca/anchor"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -12,7 +17,7 @@ import (
 const (
 	// connectTimeout is the longest that an unreachable repository delays a command.
 	connectTimeout = 3 * time.Second
-	// commitTimeout limits the wait for the commit of the outbox.
+	// commitTimeout limits the wait for the repository, and that for the commit of the outbox.
 	commitTimeout = 25 * time.Second
 )
 
@@ -52,6 +57,49 @@ func (f *Federation) submitRequests(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 		defer cancel()
 		f.connectError = f.anchor.SubmitRequests(ctx)
+	}
+}
+
+// IsFounding reports whether the directory names no replica, as before a repository exists.
+func (f *Federation) IsFounding() bool {
+	return f.repository == nil && errors.Is(f.connectError, fs.ErrNotExist)
+}
+
+// waitForRepository fails if the log may have decisions that the directory lacks, and cannot be read.
+func (f *Federation) waitForRepository(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	for cause := f.connectError; cause != nil && !f.IsFounding(); cause = f.connectError {
+		if errors.Is(cause, anchor.ErrNotSeeded) || errors.Is(cause, publication.ErrNoLogs) {
+			break
+		}
+		if clock.Sleep(ctx, confirmationPollInterval) {
+			f.connectToLog(ctx)
+		}
+		if f.connectError != nil && ctx.Err() != nil {
+			return fmt.Errorf("nothing has changed, because the federation's log cannot be read: %w", cause)
+		}
+	}
+	return nil
+}
+
+// waitForCommit returns the state once it has the requests for member asn. Before the log has started, only an active trust anchor
+// on this directory can commit them.
+func (f *Federation) waitForCommit(ctx context.Context, asn uint32) (anchor.Projection, error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	for {
+		f.submitRequests(ctx)
+		known, err := f.anchor.ProjectState()
+		if err != nil || f.IsFounding() || known.IsCommitted(asn) {
+			return known, err
+		}
+		cause := f.connectError
+		if !clock.Sleep(ctx, confirmationPollInterval) {
+			return known, fmt.Errorf("the change of AS%d is not confirmed after %s, and stays queued until a trust anchor on %s commits it; "+
+				"repeat the command for the response: %w", asn, commitTimeout, f.directory, cmp.Or(cause, ctx.Err()))
+		}
+		f.connectToLog(ctx)
 	}
 }
 

@@ -21,6 +21,8 @@ func TestFederationWritesToTheConfiguredMembersDirectory(t *testing.T) {
 	require.ErrorContains(t, CheckMembersDirectory(settings), "commands write to")
 	require.NoError(t, os.Rename("federation/other.toml", "federation/ca.toml"))
 	require.NoError(t, CheckMembersDirectory(settings))
+	foundingText := "trust_anchor = true\nkey_file = 'rpki-key.pem'\nmembers_directory = 'certified'" // With replicas, nothing is queued.
+	require.NoError(t, os.WriteFile("federation/ca.toml", []byte(foundingText), 0o600))
 	federation := testutil.Must(OpenFederation(t.Context(), "federation"))
 	defer federation.Close()
 	require.NoError(t, certifyMember(t, federation, 64500, "request.json", "response.json"))
