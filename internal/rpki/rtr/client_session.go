@@ -244,7 +244,8 @@ func (s *clientSession) sendRefreshRequests(ctx context.Context) error {
 }
 
 // NewRefreshLimiter returns the rate limit that routers apply to refresh requests and caches to
-// unscheduled reads: a burst of four, then one per 0.1 cycle or per second, whichever is shorter.
+// unscheduled reads: a burst of four, then one per second. A refresh can wait at both limits, so at a short cycle
+// the interval is a quarter of CutOffTimeout. Otherwise a router with working caches would start the unsigned fallback.
 func NewRefreshLimiter(cycle time.Duration) *rate.Limiter {
-	return rate.NewLimiter(rate.Every(min(model.Cycle(cycle).PollInterval(), time.Second)), 4)
+	return rate.NewLimiter(rate.Every(min(model.Cycle(cycle).CutOffTimeout()/4, time.Second)), 4)
 }
