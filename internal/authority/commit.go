@@ -4,6 +4,7 @@ package authority
 
 import (
 	"crypto"
+	"crypto/hmac"
 	"crypto/rsa"
 	"crypto/sha1"
 	"crypto/sha256"
@@ -90,6 +91,8 @@ type Commit struct {
 	Signer model.SKI
 	// Attestation takes the signature's bytes in an operator's commit: a replica's signature of Hash, not verified here. It may be empty.
 	Attestation []byte
+	// mac is empty unless EncodeWithSecret has had a secret.
+	mac []byte
 }
 
 // Fold derives an authority's state from its log.
@@ -111,8 +114,11 @@ var operatorKinds = []ledger.Kind{ledger.KindEmergencyRequested, ledger.KindQuar
 func IsOperatorKind(kind ledger.Kind) bool { return slices.Contains(operatorKinds, kind) }
 
 // Encode returns the link of c, signed by key. key must be nil for an operator's commit.
-func (c *Commit) Encode(key crypto.Signer) (link Link, err error) {
-	var publicKey, signature []byte
+func (c *Commit) Encode(key crypto.Signer) (Link, error) { return c.EncodeWithSecret(key, nil) }
+
+// EncodeWithSecret is Encode for a host that has the authority's secret, unless that is nil. It adds a MAC, which the signature covers.
+func (c *Commit) EncodeWithSecret(key crypto.Signer, secret []byte) (link Link, err error) {
+	var publicKey, signature, mac []byte
 	if key != nil {
 		if publicKey, err = x509.MarshalPKIXPublicKey(key.Public()); err != nil {
 			return Link{}, err
@@ -124,12 +130,34 @@ func (c *Commit) Encode(key crypto.Signer) (link Link, err error) {
 	}
 	hash := hashBody(body)
 	if key != nil {
-		if signature, err = key.Sign(nil, hash[:], crypto.SHA256); err != nil {
+		if secret != nil {
+			mac = computeMAC(secret, hash)
+		}
+		if signature, err = key.Sign(nil, computeSignedDigest(hash, mac), crypto.SHA256); err != nil {
 			return Link{}, err
 		}
 	}
-	content := append(body, signature...)
+	content := append(append(body, signature...), mac...)
 	return c.newLink(hash, content), checkSize(content)
+}
+
+// IsAuthenticated reports whether a holder of secret has written the decoded commit. The signature of a replaced key cannot show that.
+func (c *Commit) IsAuthenticated(secret []byte) bool {
+	return secret != nil && hmac.Equal(c.mac, computeMAC(secret, c.Hash))
+}
+
+func computeMAC(secret []byte, hash Hash) []byte {
+	mac := hmac.New(sha256.New, secret)
+	mac.Write(hash[:])
+	return mac.Sum(nil)
+}
+
+func computeSignedDigest(hash Hash, mac []byte) []byte {
+	if len(mac) == 0 {
+		return hash[:]
+	}
+	digest := sha256.Sum256(slices.Concat([]byte("pathseal authenticated commit"), hash[:], mac))
+	return digest[:]
 }
 
 // DecodeCommit parses content and verifies its signature. The caller decides whether it trusts Commit.Signer.
@@ -146,7 +174,7 @@ func DecodeCommit(content []byte) (*Commit, Link, error) {
 	switch err = commit.validateFields(len(publicKey) > 0); {
 	case err != nil:
 	case commit.Operator == "":
-		commit.Signer, err = verifySignature(publicKey, commit.Hash, signature)
+		commit.Signer, commit.mac, err = verifySignature(publicKey, commit.Hash, signature)
 	case len(signature) > maxAttestationBytes:
 		err = fmt.Errorf("the attestation has %d bytes; the limit is %d", len(signature), maxAttestationBytes)
 	default:
@@ -188,17 +216,6 @@ func FindUntrusted(sequence []*Commit, checkCommit func(*Commit) error) (index i
 		}
 	}
 	return len(sequence), nil
-}
-
-// CheckSigners is FindUntrusted for a reader that trusts every operator's commit.
-func CheckSigners(sequence []*Commit, checkSigner func(model.SKI) error) error {
-	_, err := FindUntrusted(sequence, func(commit *Commit) error {
-		if commit.Operator != "" {
-			return nil
-		}
-		return checkSigner(commit.Signer)
-	})
-	return err
 }
 
 func (c *Commit) newLink(hash Hash, content []byte) Link {
@@ -243,14 +260,19 @@ func hashBody(body []byte) Hash {
 // maxKeyBits bounds the time of one verification.
 const maxKeyBits = 4096
 
-func verifySignature(publicKey []byte, hash Hash, signature []byte) (model.SKI, error) {
+// verifySignature returns the signer, and the MAC if trailer has one after the signature.
+func verifySignature(publicKey []byte, hash Hash, trailer []byte) (signer model.SKI, mac []byte, err error) {
 	parsed, err := x509.ParsePKIXPublicKey(publicKey)
 	key, isRSA := parsed.(*rsa.PublicKey)
 	if err != nil || !isRSA || key.N.BitLen() > maxKeyBits {
-		return model.SKI{}, fmt.Errorf("the signer is not an RSA key of at most %d bits", maxKeyBits)
+		return signer, nil, fmt.Errorf("the signer is not an RSA key of at most %d bits", maxKeyBits)
 	}
-	if err := rsa.VerifyPKCS1v15(key, crypto.SHA256, hash[:], signature); err != nil {
-		return model.SKI{}, fmt.Errorf("signature: %w", err)
+	signature := trailer
+	if len(trailer) == key.Size()+sha256.Size {
+		signature, mac = trailer[:key.Size()], trailer[key.Size():]
 	}
-	return sha1.Sum(x509.MarshalPKCS1PublicKey(key)), nil // RFC 6487 section 4.8.2
+	if err := rsa.VerifyPKCS1v15(key, crypto.SHA256, computeSignedDigest(hash, mac), signature); err != nil {
+		return signer, nil, fmt.Errorf("signature: %w", err)
+	}
+	return sha1.Sum(x509.MarshalPKCS1PublicKey(key)), mac, nil // RFC 6487 section 4.8.2
 }

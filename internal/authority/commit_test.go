@@ -35,13 +35,15 @@ func TestEveryByteOfACommitIsSigned(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, decoded)
 	require.Equal(t, link, decodedLink)
-	for index := range link.Content {
-		changed := slices.Clone(link.Content)
-		changed[index] ^= 1
-		_, _, err := DecodeCommit(changed)
-		require.Error(t, err, "byte %d", index)
-		_, _, err = DecodeCommit(link.Content[:index])
-		require.Error(t, err, "length %d", index)
+	for _, content := range [][]byte{link.Content, testutil.Must(newSeed().EncodeWithSecret(getTestKey(), []byte("secret"))).Content} {
+		for index := range content {
+			changed := slices.Clone(content)
+			changed[index] ^= 1
+			_, _, err := DecodeCommit(changed)
+			require.Error(t, err, "byte %d", index)
+			_, _, err = DecodeCommit(content[:index])
+			require.Error(t, err, "length %d", index)
+		}
 	}
 }
 
@@ -73,12 +75,15 @@ func TestOnlySignaturesThatNoLaterHashCoversAreChecked(t *testing.T) {
 		{Previous: Hash{4}, Operator: "ann"},
 	}
 	var checked []model.SKI
-	require.NoError(t, CheckSigners(sequence, func(signer model.SKI) error { checked = append(checked, signer); return nil }))
-	require.Equal(t, []model.SKI{{4}, {2}}, checked)
+	index, err := FindUntrusted(sequence, func(commit *Commit) error { checked = append(checked, commit.Signer); return nil })
+	require.NoError(t, err)
+	require.Equal(t, len(sequence), index)
+	require.Equal(t, []model.SKI{{}, {4}, {2}}, checked)
 }
 
 func FuzzDecodeCommit(f *testing.F) {
 	f.Add(testutil.Must(newSeed().Encode(getTestKey())).Content)
+	f.Add(testutil.Must(newSeed().EncodeWithSecret(getTestKey(), []byte("secret"))).Content)
 	f.Add(testutil.Must((&Commit{Log: testID, Revision: 2, Previous: Hash{1}, Operator: "ann"}).Encode(nil)).Content)
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if commit, link, err := DecodeCommit(content); err == nil {

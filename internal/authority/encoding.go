@@ -17,7 +17,8 @@ const (
 var errTruncated = errors.New("commit is truncated")
 
 // header starts an encoded commit, in big-endian order. Fields follow, each after its length as a varint: the operator, the signer's
-// public key, the checkpoint, and each event's entry in JSON and its data. The signature or the attestation takes the remaining bytes.
+// public key, the checkpoint, and each event's entry in JSON and its data. The remaining bytes are the signature
+// and an optional MAC, or the attestation.
 type header struct {
 	Version            uint8
 	Log                ID

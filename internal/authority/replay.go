@@ -1,10 +1,6 @@
 package authority
 
-import (
-	"slices"
-
-	"pathseal.example/pathseal/internal/model"
-)
+import "slices"
 
 // Rebaser is an optional part of a Fold, for events that change several subjects.
 type Rebaser interface {
@@ -94,8 +90,8 @@ func (c Chain) FindBase(revision uint64, hash, origin Hash) (uint64, error) {
 	return 0, nil
 }
 
-// DecodeFirstForked returns the first of c.Forked, and whether a trusted key has signed it or one of its descendants.
-func (c Chain) DecodeFirstForked(id ID, isTrustedKey func(model.SKI) bool) (first *Commit, isTrusted bool, err error) {
+// DecodeFirstForked returns the first of c.Forked, and whether isSignerTrusted accepts it or one of its signed descendants.
+func (c Chain) DecodeFirstForked(id ID, isSignerTrusted func(*Commit) bool) (first *Commit, isTrusted bool, err error) {
 	isDescendant := map[Hash]bool{}
 	for _, forked := range c.Forked {
 		if first != nil && !isDescendant[forked.Previous] {
@@ -109,7 +105,7 @@ func (c Chain) DecodeFirstForked(id ID, isTrustedKey func(model.SKI) bool) (firs
 			first = commit
 		}
 		isDescendant[commit.Hash] = true
-		if first.Log == id && (first.Operator != "" || commit.Operator == "" && isTrustedKey(commit.Signer)) {
+		if first.Log == id && (first.Operator != "" || commit.Operator == "" && isSignerTrusted(commit)) {
 			return first, true, nil
 		}
 	}

@@ -2,9 +2,13 @@ package ca
 
 import (
 	"crypto"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"path/filepath"
 	"slices"
 
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -16,7 +20,7 @@ func (n *Node) GetLogSigner() crypto.Signer {
 	return n.GetIssuer().Key // keyRing has raised an alarm.
 }
 
-// IsOwnKey reports whether ski names the enrolment's first key, or a key whose private half this host has or can derive.
+// IsOwnKey reports whether ski names the key in key_file, or a certified key that this host can derive.
 func (n *Node) IsOwnKey(ski model.SKI) bool {
 	keys := n.keys
 	keys.mutex.Lock()
@@ -28,7 +32,20 @@ func (n *Node) IsOwnKey(ski model.SKI) bool {
 		_, err := keys.getIssuer(certificate)
 		return err == nil
 	}
-	stored := keys.stored.Certificate
-	return ski == stored.SKI || ski == stored.GetEnrolmentSKI() || keys.keys[ski] != nil ||
-		slices.ContainsFunc(keys.state.certified, isDerivable)
+	return ski == keys.stored.Certificate.SKI || slices.ContainsFunc(keys.state.certified, isDerivable)
+}
+
+// LoadLogSecret returns the secret with which the hosts of a CA authenticate their commits, or nil without a readable TLS authority
+// beside keyFile. Such a host cannot replace its key either.
+func LoadLogSecret(keyFile string) []byte {
+	authority, err := identity.LoadAuthority(filepath.Dir(keyFile))
+	if err != nil {
+		return nil
+	}
+	secrets, err := authority.ListDerivationSecrets()
+	if err != nil {
+		return nil
+	}
+	secret, _ := hkdf.Expand(sha256.New, secrets[0], "authority log", sha256.Size) // It fails only for another length.
+	return secret
 }

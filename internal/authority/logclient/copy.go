@@ -42,9 +42,10 @@ type snapshot[State any] struct {
 // logCopy keeps the retained commits of one log in memory, and every commit that it has seen in a file.
 // It is safe for concurrent use.
 type logCopy[State any] struct {
-	id           authority.ID
-	fold         authority.Fold[State]
-	isTrustedKey func(model.SKI) bool
+	id              authority.ID
+	fold            authority.Fold[State]
+	isSignerTrusted func(*authority.Commit) bool
+	secret          []byte
 	// getSigner, unless it is nil, makes the copy read Chain.Forked, and keep its view until those are replayed.
 	getSigner func() crypto.Signer
 	logger    *slog.Logger
@@ -59,8 +60,8 @@ type logCopy[State any] struct {
 	shownHead authority.Link
 }
 
-// trustAnyKey is for commits that have been verified before, or that this process has signed.
-func trustAnyKey(model.SKI) bool { return true }
+// trustAnySigner is for commits that have been verified before, or that this process has signed.
+func trustAnySigner(*authority.Commit) bool { return true }
 
 func formatFileName(id authority.ID) string {
 	if id.ASN == 0 {
@@ -83,7 +84,7 @@ func (c *logCopy[State]) loadFile(directory string) {
 	path := filepath.Join(directory, formatFileName(c.id))
 	file, frames, readErr := durable.OpenAppendFile(path, copyFormat)
 	c.file = file
-	loaded, _, err := c.extendSnapshot(c.latest, frames, trustAnyKey)
+	loaded, _, err := c.extendSnapshot(c.latest, frames, trustAnySigner)
 	if err != nil {
 		file.ReplaceFrames()
 	} else {
@@ -96,7 +97,7 @@ func (c *logCopy[State]) loadFile(directory string) {
 
 // extendSnapshot returns base with the commits contents.
 func (c *logCopy[State]) extendSnapshot(
-	base *snapshot[State], contents [][]byte, isTrustedKey func(model.SKI) bool,
+	base *snapshot[State], contents [][]byte, isSignerTrusted func(*authority.Commit) bool,
 ) (*snapshot[State], []authority.Link, error) {
 	next := *base
 	commits, links, err := authority.DecodeSequence(c.id, contents)
@@ -106,9 +107,9 @@ func (c *logCopy[State]) extendSnapshot(
 	if !links[0].CanFollow(base.chain.GetRevision(), base.chain.GetHash()) {
 		return nil, nil, fmt.Errorf("revision %d of %s does not follow revision %d", links[0].Revision, c.id, base.chain.GetRevision())
 	}
-	err = authority.CheckSigners(commits, func(signer model.SKI) error {
-		if !isTrustedKey(signer) {
-			return fmt.Errorf("the log of %s is signed by key %s, which this host does not know", c.id, signer)
+	_, err = authority.FindUntrusted(commits, func(commit *authority.Commit) error {
+		if commit.Operator == "" && !isSignerTrusted(commit) {
+			return fmt.Errorf("the log of %s is signed by key %s, which this host does not know or has replaced", c.id, commit.Signer)
 		}
 		return nil
 	})
@@ -217,7 +218,7 @@ func (c *logCopy[State]) readCommits(
 		read.Revision, read.Hash = last.Revision, last.Hash
 		isComplete = last.Revision >= page.Head.Revision && (page.ForkedCount == 0 || c.getSigner == nil)
 	}
-	if next, links, err = c.extendSnapshot(base, contents, c.isTrustedKey); err != nil {
+	if next, links, err = c.extendSnapshot(base, contents, c.isSignerTrusted); err != nil {
 		return nil, nil, page, err
 	}
 	next.view.IsRead, next.view.Epoch, next.view.RepositoryTime = true, page.Epoch, page.Time
@@ -245,7 +246,7 @@ func (c *logCopy[State]) mergeWithRepository(
 	if err == nil && result.Refusal != "" && c.getSigner != nil { // The last signer may be a key that this host has replaced.
 		var cover authority.Link
 		empty := authority.Commit{Log: c.id, Revision: base.chain.GetRevision() + 1, Previous: base.chain.GetHash(), Time: time.Now()}
-		if cover, err = empty.Encode(c.getSigner()); err == nil {
+		if cover, err = empty.EncodeWithSecret(c.getSigner(), c.secret); err == nil {
 			result, err = c.pushLinks(ctx, repository, append(slices.Clip(missing), cover))
 		}
 	}
@@ -257,7 +258,7 @@ func (c *logCopy[State]) mergeWithRepository(
 	} else {
 		c.logger.Info("lost commits pushed", "log", c.id.String(), "count", len(missing))
 	}
-	common, _, err := c.extendSnapshot(new(snapshot[State]), authority.ListContents(shared, math.MaxInt), trustAnyKey)
+	common, _, err := c.extendSnapshot(new(snapshot[State]), authority.ListContents(shared, math.MaxInt), trustAnySigner)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -37,6 +37,8 @@ type Options[State any] struct {
 	GetSigner func() crypto.Signer
 	// IsTrustedKey reports whether a key may have signed the last signed commit, whose hash covers the earlier ones.
 	IsTrustedKey func(model.SKI) bool
+	// Secret, unless it is nil, is shared by the authority's hosts. A commit that it authenticates is trusted whichever key has signed it.
+	Secret []byte
 	// HasLease, if it is set and holds, makes Run write checkpoints, and sign the head again after a change of the key.
 	HasLease func() bool
 	// Logger and ObserveSave, which receives the result of each write of the copy, are optional.
@@ -104,7 +106,10 @@ func Open[State any](options Options[State]) (*Log[State], error) {
 	}
 	l := &Log[State]{options: options, commitSlot: make(chan struct{}, 1)}
 	l.copy = &logCopy[State]{
-		id: options.ID, fold: options.Fold, isTrustedKey: options.IsTrustedKey, getSigner: options.GetSigner,
+		id: options.ID, fold: options.Fold, secret: options.Secret, getSigner: options.GetSigner,
+		isSignerTrusted: func(commit *authority.Commit) bool {
+			return commit.IsAuthenticated(options.Secret) || options.IsTrustedKey(commit.Signer)
+		},
 		logger: options.Logger, latest: new(snapshot[State]), changed: make(chan struct{}),
 	}
 	if options.Directory != "" {
@@ -207,7 +212,7 @@ func (l *Log[State]) writeChange(
 			return Result[State]{}, false, err
 		}
 		// No other host could read past a commit that fails here.
-		if next, links, err = l.copy.extendSnapshot(base, [][]byte{write.Commit}, trustAnyKey); err != nil {
+		if next, links, err = l.copy.extendSnapshot(base, [][]byte{write.Commit}, trustAnySigner); err != nil {
 			return Result[State]{}, false, err
 		}
 	} else if !write.NeedsLease() {
@@ -246,13 +251,13 @@ func (l *Log[State]) signChange(base *snapshot[State], change *Change[State]) (c
 			return nil, err
 		}
 	}
-	link, err := commit.Encode(l.options.GetSigner())
+	link, err := commit.EncodeWithSecret(l.options.GetSigner(), l.options.Secret)
 	return link.Content, err
 }
 
 // buildReplay repeats the first forked commit. One that no trusted key has signed is dismissed by a replay without events.
 func (l *Log[State]) buildReplay(base *snapshot[State]) (Change[State], error) {
-	lost, isTrusted, err := base.chain.DecodeFirstForked(l.options.ID, l.options.IsTrustedKey)
+	lost, isTrusted, err := base.chain.DecodeFirstForked(l.options.ID, l.copy.isSignerTrusted)
 	if err != nil {
 		return Change[State]{}, err
 	}

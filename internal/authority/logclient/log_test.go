@@ -42,6 +42,8 @@ func newOptions(repository Repository, directory string, keyIndex int) Options[l
 	}
 }
 
+func trustAnyKey(model.SKI) bool { return true }
+
 func openLog(repository Repository, directory string) *Log[logtest.Values] {
 	return testutil.Must(Open(newOptions(repository, directory, 0)))
 }
@@ -145,6 +147,31 @@ func TestHostWithOnlyTheNextKeyReadsTheLogOnceThatKeyHasSignedTheHead(t *testing
 	restored := testutil.Must(Open(newOptions(repository, "", 1)))
 	testutil.WaitForSuccess(t, testTimeout, func() error { _, err := restored.Synchronize(t.Context()); return err })
 	require.Equal(t, logtest.Values{"name": "value"}, restored.GetView().State)
+}
+
+func TestReplacedKeyIsTrustedOnlyWithTheSecret(t *testing.T) {
+	repository := logtest.NewRepository()
+	openHost := func(keyIndex int, secret string) *Log[logtest.Values] {
+		options := newOptions(repository, "", keyIndex)
+		options.Secret = []byte(secret)
+		return testutil.Must(Open(options))
+	}
+	outdated, current := openHost(0, "secret"), openHost(1, "secret")
+	commitEvents(t, outdated, logtest.NewEvent("name", "genuine"))
+	require.Equal(t, logtest.Values{"name": "genuine"}, testutil.Must(current.Synchronize(t.Context())).State)
+	backup := repository.Snapshot()
+
+	commitEvents(t, openHost(0, "guess"), logtest.NewEvent("forged", "value"))
+	_, err := current.Synchronize(t.Context())
+	require.ErrorContains(t, err, "has replaced")
+
+	repository.Restore(backup) // A lost commit under the replaced key returns after a fork.
+	commitEvents(t, outdated, logtest.NewEvent("lost", "value"))
+	repository.Restore(backup)
+	commitEvents(t, current, logtest.NewEvent("name", "later"))
+	outdated.copy.getSigner = nil
+	testutil.Must(outdated.copy.update(t.Context(), repository, 0))
+	require.Equal(t, logtest.Values{"name": "later", "lost": "value"}, testutil.Must(current.Synchronize(t.Context())).State)
 }
 
 func TestOutboxKeepsItsOrderAndARestoredOneUndoesNothing(t *testing.T) {

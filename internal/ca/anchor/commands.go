@@ -48,6 +48,7 @@ func (t *TrustAnchor) Connect(ctx context.Context, repository *publication.Clien
 	log, err := logclient.Open(logclient.Options[federation.State]{
 		Fold: federation.Fold{}, Repository: repository, GetSigner: func() crypto.Signer { return issuer.Key },
 		IsTrustedKey: func(ski model.SKI) bool { return t.keys.isOwnKey(ski, trust.Successions) },
+		Secret:       ca.LoadLogSecret(t.keys.keyFile),
 	})
 	if err != nil {
 		return err

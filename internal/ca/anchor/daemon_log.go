@@ -9,6 +9,7 @@ import (
 
 	"pathseal.example/pathseal/internal/authority/federation"
 	"pathseal.example/pathseal/internal/authority/logclient"
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
@@ -20,10 +21,11 @@ import (
 func (a *anchorDaemon) openLog() (*federationLog, error) {
 	return logclient.Open(logclient.Options[federation.State]{
 		Fold: federation.Fold{}, Repository: a.Repository, Cycle: model.Cycle(a.Settings.Cycle), Directory: string(a.directory),
-		GetSigner: a.getLogSigner, Logger: a.Daemon.Logger,
+		GetSigner: a.getLogSigner, Secret: ca.LoadLogSecret(a.Settings.KeyFile.String()), Logger: a.Daemon.Logger,
 		IsTrustedKey: func(ski model.SKI) bool {
 			successions, _ := a.directory.loadSuccessions() // synchronizeTrust stores them, and reports an invalid file.
-			return a.keys.isOwnKey(ski, successions)
+			// a.keys has the key of the start, which a rollover may have replaced since.
+			return a.IsOwnKey(ski) || ski != a.keys.stored.Certificate.SKI && a.keys.isOwnKey(ski, successions)
 		},
 		HasLease:    func() bool { return a.Lease.GetStatus().State == api.LeaseActive },
 		ObserveSave: a.ObserveFederationLogSave,

@@ -48,16 +48,20 @@ func (k *anchorKeys) findLatestIssuer(successions []api.Succession) (*rpki.Issue
 	return k.deriveIssuer(next)
 }
 
-// isOwnKey reports whether ski is the first key, the stored one, or one of successions that this host can derive.
+// isOwnKey reports whether ski is the stored key, or a successor of it in successions that this host can derive.
 func (k *anchorKeys) isOwnKey(ski model.SKI, successions []api.Succession) bool {
-	if ski == k.stored.Certificate.SKI || ski == k.stored.Certificate.GetEnrolmentSKI() {
+	stored := k.stored.Certificate
+	if ski == stored.SKI {
 		return true
 	}
+	isAfterStored := stored.GetKeyLabel() == ""
 	for _, succession := range successions {
-		if next, err := rpki.ParseCertificate(succession.Next); err == nil && next.SKI == ski {
+		next, err := rpki.ParseCertificate(succession.Next)
+		if err == nil && next.SKI == ski && isAfterStored {
 			_, err = k.deriveIssuer(next)
 			return err == nil
 		}
+		isAfterStored = isAfterStored || err == nil && next.SKI == stored.SKI
 	}
 	return false
 }

@@ -45,8 +45,6 @@ type hostLog struct {
 	*logclient.Log[memberlog.State]
 	node   *ca.Node
 	author memberlog.Author
-	// hasCopy means that the host had a part of the log at its start.
-	hasCopy bool
 	// queued wakes runSubmissions, and changed runComparisons.
 	queued, changed chan struct{}
 	file            atomic.Pointer[memberlog.Version]
@@ -71,14 +69,13 @@ func openHostLog(n *ca.Node) (h *hostLog, err error) {
 	h.Log, err = logclient.Open(logclient.Options[memberlog.State]{
 		ID: authority.ID{ASN: n.Settings.ASN, Enrolment: n.GetEnrolmentSKI()}, Fold: memberlog.Fold{}, Repository: n.Repository,
 		Cycle: model.Cycle(n.Settings.Cycle), Directory: n.Settings.DataDirectory.String(), Logger: n.Daemon.Logger,
-		GetSigner: n.GetLogSigner, IsTrustedKey: h.isTrustedKey,
+		GetSigner: n.GetLogSigner, IsTrustedKey: n.IsOwnKey, Secret: ca.LoadLogSecret(n.Settings.KeyFile.String()),
 		HasLease:    func() bool { return n.Lease.GetStatus().State == api.LeaseActive },
 		ObserveSave: func(err error) { ca.SetErrorAlarm(n.Daemon.Alarms, alarmLogNotSaved, daemon.SeverityWarning, err) },
 	})
 	if err != nil {
 		return nil, err
 	}
-	h.hasCopy = h.GetView().Revision > 0
 	if h.applied, err = h.appliedFile.LoadState(); err != nil {
 		return nil, err
 	}
@@ -94,13 +91,6 @@ func openHostLog(n *ca.Node) (h *hostLog, err error) {
 	}
 	httpapi.HandleQuery(n.Daemon.Mux, "POST "+api.PathConfigApply, httpapi.AllowSameNetwork(identity.RoleOperator), h.handleReplacement)
 	return h, nil
-}
-
-// isTrustedKey takes the ledger's word for a replaced key only at a host without a copy of the log: after a recovery from
-// before two CA key rollovers, such a host has no other way to learn it.
-func (h *hostLog) isTrustedKey(ski model.SKI) bool {
-	member := h.node.Ledger.GetView().GetMember(h.author.Member)
-	return h.node.IsOwnKey(ski) || !h.hasCopy && slices.Contains(slices.Concat(member.CAKeys, member.EndedCAKeys), ski)
 }
 
 // listTasks returns the tasks that every host runs.
