@@ -7,8 +7,7 @@ Bug 81, found by a model tester.
 **Cause.** A start only logged the blank file.
 
 **Fix.** The router stores the last list, uses it if the file is blank at a start, and raises `originate_file_blank`. Refusing
-the start was rejected, because it stops the transit routes too. Without a copy, as at the first start of this release, the blank
-file is still only logged.
+the start was rejected, because it stops the transit routes too. Without a copy it raises the same alarm.
 
 **Test.** `TestStartWithABlankOriginateFileKeepsTheLastPrefixes`.
 
@@ -20,3 +19,6 @@ start has the same input in all three cases: peers need not return a router's ow
 So whatever it advertises is wrong in at least two of them. Withholding End-of-RIB would only postpone the withdrawal until the peers' retention ends.
 
 **Attempt.** A build refused such a restart. In the script it then opened no session, so its peers get neither its prefixes nor its transit routes. The change was dropped.
+
+**Review.** A second model agreed with the argument. Since upgrades start from v0.3.0, which writes the copy, the case now needs a blank file and a lost data directory together.
+The review found that the loss was silent, although the manual promised the alarm: `TestStartWithABlankOriginateFileAndNoCopyRaisesTheAlarm`.

@@ -44,6 +44,8 @@ func (r *router) restoreOriginateFile(loaded *loadedConfig) {
 	originations, err := loadOriginations(&Config{Originate: loaded.Originate, OriginateFile: config.Path(r.getOriginateCopyPath())})
 	if err != nil {
 		r.logger.Error("originate_file gives no prefix", "error", loaded.blankFileError, "copy_error", err)
+		r.daemon.Alarms.Raise(alarmOriginateFileBlank, daemon.SeverityWarning,
+			"originate_file is blank and the router has no copy with a prefix, so it originates none from it; restore the file and reload")
 		return
 	}
 	loaded.originations = originations

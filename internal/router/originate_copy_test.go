@@ -36,6 +36,20 @@ func TestStartWithABlankOriginateFileKeepsTheLastPrefixes(t *testing.T) {
 	h.waitForRoutingAlarm(alarmOriginateFileBlank, false)
 }
 
+func TestStartWithABlankOriginateFileAndNoCopyRaisesTheAlarm(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	path := filepath.Join(t.TempDir(), "prefixes.txt")
+	h.config.OriginateFile = config.Path(path)
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	h.startRouter()
+	h.publishKeys(h.key)
+	h.waitForRoutingAlarm(alarmOriginateFileBlank, true)
+
+	require.NoError(t, os.WriteFile(path, []byte("192.0.2.0/24\n"), 0o600))
+	require.NoError(t, h.reloadConfig())
+	h.waitForRoutingAlarm(alarmOriginateFileBlank, false)
+}
+
 func TestHungDiskBlocksNoReloadOfTheOriginateFile(t *testing.T) {
 	h := newHarness(t, time.Hour)
 	path := filepath.Join(t.TempDir(), "prefixes.txt")
