@@ -150,7 +150,10 @@ func (in *injection) fetchAnnouncement(ctx context.Context, prefix netip.Prefix)
 	route, isFound, err := in.findReceivedRoute(ctx, prefix)
 	if err == nil && !isFound {
 		holder = in.sender
-		isLoopFree := func(route api.Route) bool { return !slices.Contains(route.ASPath, in.receiver.ASN) }
+		// ASPath omits a hop with a pCount of 0, which another injection may have given the sender.
+		isLoopFree := func(route api.Route) bool {
+			return !slices.ContainsFunc(route.Hops, func(hop api.RouteHop) bool { return hop.ASN == in.receiver.ASN })
+		}
 		route, isFound, err = in.findRoute(ctx, holder, prefix, isLoopFree)
 	}
 	if err != nil {
