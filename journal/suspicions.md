@@ -14,7 +14,7 @@ What model testers and reviewers suspected, and what was tried. "Router test" me
 | K46: `key report` is not compliant right after an emergency | 40 emergencies with `--wait`, three routers | Not shown for the finished one. Not tried at scale. `rollover status` still shows `done` before the ledger has it, as the manual says. |
 | K36: one member's emergencies slow the others' | Continuous emergencies on one of three routers, 10-minute cycle | Another member's took up to 1.2 s instead of 0.7 s. Not changed. More than 16 at once were not tried. |
 | K38: hedging multiplies slow requests | Unit test at the default cycle | It does: 2 attempts at 5 s and 5 at 14 s, without a failed call. Not changed, since [a longer delay](replaced-tests-review.md) exceeded the CA's timeouts. |
-| K55: a forged UPDATE leaves no record | Soaks 7016 to 7018: 715 rollovers, 5 forgeries | No violation. Only the two forgeries of 7016 were inspected, and both were rejected. The cause is unknown. |
+| K55: a forged UPDATE leaves no record | 1,584 forgeries on every link of the scenario topology | Three left no record, and none was used. Two were injected just before their session ended. One was built on another injection whose pCount of 0 hid the receiver's AS; a looped path is a withdrawal, which leaves no record without a route. The lab now avoids that, and `forgeries.json` tests it. The soak's own case cannot be traced any more. These runs also found [a needless fallback](bug-refresh-limit-starts-fallback.md). |
 | K14: a revoked member's key is never revoked | Only `TestEndedEnrolmentPublishesNoKeyBeforeItsCertificateIsWithdrawn` | It passes. No soak or power loss was tried. |
 | A CA reload that timed out applies in part | Earlier | [Bug 152](bug-timed-out-ca-reload-applies-in-part.md) |
 | A ROA removal stays unpublished after a takeover | Earlier | [Bug 151](bug-takeover-ignores-reloaded-roa-removal.md) |
@@ -32,8 +32,13 @@ What model testers and reviewers suspected, and what was tried. "Router test" me
 | An outage leaves a scheduled revocation's cause `unknown` | Unit test; 18 outages of processes did not show it | [Bug 358](bug-outage-leaves-scheduled-cause-unknown.md) |
 | A standby's change of a member's ASNs is lost | A test | [Bug 371](bug-standby-list-change-is-lost.md), fixed |
 | Further leads that were real | See each entry | Bugs [179](bug-import-rule-removes-customer-community.md), [180](bug-exported-blackhole-lacks-next-hop.md), [206](bug-trust-update-starves-cache-on-slow-link.md), [212](bug-restored-key-is-retired-after-later-emergency.md), [293](bug-report-omits-policies-of-down-sessions.md), [294](bug-emergency-revokes-standby-of-renamed-router.md), [313](bug-changed-route-metrics-not-repaired.md) and [348](bug-link-local-ibgp-uses-foreign-next-hop.md), fixed |
-| Among further leads: a repeated rollover `id` starts a second one after a takeover with 65 or more routers; a re-sign near 4,096 bytes changes whether a route is signed; a peer's requests for full UPDATEs have no rate limit; a ROA leaves the view briefly after a recovery that lost a CA key rollover | **No attempt is recorded** | |
-| K16, K22, K39, K41: size, memory and delay at full scale; K19: another vendor's router; K45: BFD beside a paused router | **Not tried** | |
+| A repeated rollover `id` starts a second one after a takeover with 65 or more routers | A CA in a test process | Real for scheduled requests, because the member record then has one finished rollover per router. With fewer routers it takes more rollovers. The CA now refuses a request if the ledger has an activation after its `position` whose rollover the CA lacks. A list of IDs in the record was rejected, since each step of a rollover rewrites that. A request without `position` can still start a second one. `TestRepeatedRequestStartsNothingAtACAThatLacksItsRollover` |
+| A re-sign near 4,096 bytes changes whether a route is signed | Earlier | [Bug 435](bug-rollover-downgrades-large-route.md), fixed. A compact or packed re-sign never decides it again. |
+| A peer's requests for full UPDATEs have no rate limit | Router test | Real: 200 requests for one packed route got 196 signed answers in 0.1 s, past the limit on ROUTE-REFRESH. A first request is still answered at once, and repetitions once per second. `TestRepeatedUpdateRequestsCoalesce`, `TestRepeatedMemberRequestsCoalesce` |
+| A ROA leaves the view briefly after a recovery that lost a CA key rollover | A running and a new validator at each position that they read; the member or the trust anchor returned late, or neither | Not shown: `TestEveryPositionHasTheROAAfterARecoveryThatLostACAKeyRollover`. The CA's own part was [bug 428](bug-late-ca-withdraws-recovered-roas.md). A new validator lacks the member's router keys until that CA has published again. |
+| K45: BFD beside a paused router | SIGSTOP beside BIRD | As the manual says: BFD stays up, the hold timer ends the session, and the route returns afterwards. `TestHoldTimerAndNotBFDDetectsAPausedRouter` |
+| The dashboard is wrong with shared router names or standby CAs | Browser tests | Its history, holdouts and charts did not say which network's router they meant; fixed. A takeover showed each rollover once. |
+| K16, K22, K39, K41: size, memory and delay at full scale; K19: another vendor's router | **Not tried** | |
 | Documented limits: K9, K32 to K35, K40, K48 | **Not tried** | |
 | Emergencies miss their deadline at a cycle of 3 s | Soak 9301 twice, 1,500 rollovers on two labs | Five violations in the first run. Four followed a loss of the leader in both labs within one second, which suggests a stall of their shared disk; that was not measured. The second run had no violation, and no fsync above 0.5 s. |
 | The replicas' tests exhaust 20,000 descriptors | `-test.parallel 16` on three cores | No leak was found. They are the sockets of the tests' proxies, two for each connection between replicas: at most 5,759 in a passing run, and over 9,000 on two cores. At a 5 s cycle, a real leader rose from 67 to a constant 154 while a follower was paused for two minutes, and returned to 61. |

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/operator/fleet"
 	"pathseal.example/pathseal/internal/operator/health"
@@ -46,9 +45,9 @@ func NewHandler(source Source, loopbackOnly bool) http.Handler {
 	httpapi.HandleQuery(mux, "GET /api/key-usage", httpapi.AllowPublic, func(request *http.Request) (*fleet.KeyDetail, error) {
 		return source.DescribeKey(request.Context(), request.URL.Query().Get("ski"))
 	})
-	httpapi.HandleQuery(mux, "GET /api/rollovers", httpapi.AllowPublic, func(request *http.Request) ([]api.Rollover, error) {
+	httpapi.HandleQuery(mux, "GET /api/rollovers", httpapi.AllowPublic, func(request *http.Request) ([]finishedRollover, error) {
 		rollovers, err := source.FetchRollovers(request.Context(), request.URL.Query().Get("history"))
-		return sortFinishedRollovers(rollovers), err
+		return sortFinishedRollovers(appendFinishedRollovers(nil, 0, rollovers)), err
 	})
 	mux.HandleFunc("GET /", httpapi.AllowPublic, func(writer http.ResponseWriter, request *http.Request) {
 		http.ServeFileFS(writer, request, staticFiles, path.Join("static", request.URL.Path))

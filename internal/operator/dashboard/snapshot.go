@@ -41,9 +41,15 @@ type snapshot struct {
 	Topology topology            `json:"topology"`
 	Ledger   health.LedgerReport `json:"ledger"`
 	// History holds the latest finished rollovers of all networks, the latest first.
-	History []api.Rollover `json:"history"`
+	History []finishedRollover `json:"history"`
 	// UnreportedMembers lists the members for which no CA gives rollovers.
 	UnreportedMembers []unreportedMember `json:"unreported_members,omitempty"`
+}
+
+type finishedRollover struct {
+	api.Rollover
+	// Member is the network of the rollover's CA. It is 0 in the history of one router.
+	Member uint32 `json:"member,omitempty"`
 }
 
 type unreportedMember struct {
@@ -59,10 +65,10 @@ func buildSnapshot(nodes []Node, ledgerReport health.LedgerReport) *snapshot {
 		UnreportedMembers: listUnreportedMembers(nodes, ledgerReport),
 	}
 	var reports []health.Report
-	var rollovers []api.Rollover
+	var rollovers []finishedRollover
 	for index, node := range nodes {
 		reports = append(reports, node.Report)
-		rollovers = append(rollovers, node.History...)
+		rollovers = appendFinishedRollovers(rollovers, node.ASN, node.History)
 		if node.Router != nil {
 			revokedAt, isRevoked := ledgerReport.RevocationTimes[node.Router.SigningSKI]
 			result.Nodes[index].SignsWithRevokedKey = isRevoked && revokedAt.Before(node.QueriedAt)
@@ -72,7 +78,7 @@ func buildSnapshot(nodes []Node, ledgerReport health.LedgerReport) *snapshot {
 		}
 	}
 	for _, member := range result.UnreportedMembers {
-		rollovers = append(rollovers, ledgerReport.FinishedEmergencies[member.ASN]...)
+		rollovers = appendFinishedRollovers(rollovers, member.ASN, ledgerReport.FinishedEmergencies[member.ASN])
 	}
 	rollovers = sortFinishedRollovers(rollovers)
 	result.History = rollovers[:min(len(rollovers), maxHistoryCount)]
@@ -128,11 +134,20 @@ func listUnreportedMembers(nodes []Node, ledgerReport health.LedgerReport) (memb
 	return members
 }
 
-// sortFinishedRollovers returns the finished ones among rollovers, the latest first.
-func sortFinishedRollovers(rollovers []api.Rollover) []api.Rollover {
-	finished := slices.DeleteFunc(append([]api.Rollover{}, rollovers...), func(r api.Rollover) bool { return !r.IsFinished() })
-	slices.SortStableFunc(finished, func(first, second api.Rollover) int { return second.StartedAt.Compare(first.StartedAt) })
+func appendFinishedRollovers(finished []finishedRollover, member uint32, rollovers []api.Rollover) []finishedRollover {
+	for _, r := range rollovers {
+		if r.IsFinished() {
+			finished = append(finished, finishedRollover{r, member})
+		}
+	}
 	return finished
+}
+
+// sortFinishedRollovers returns a copy of finished that is not nil, the latest first.
+func sortFinishedRollovers(finished []finishedRollover) []finishedRollover {
+	sorted := append([]finishedRollover{}, finished...)
+	slices.SortStableFunc(sorted, func(first, second finishedRollover) int { return second.StartedAt.Compare(first.StartedAt) })
+	return sorted
 }
 
 // RouteReport is a router's routes to one prefix, with what explains the unsigned ones.

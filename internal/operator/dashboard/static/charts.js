@@ -1,6 +1,7 @@
 // Histograms of key ages and view ages.
 
 import { createNote, createShape, formatCount, formatSeconds, setContent } from "./dom.js";
+import { formatRouterName } from "./names.js";
 import { createKeyOmission } from "./omissions.js";
 
 const [plotLeft, plotWidth, plotHeight, maxBarHeight] = [8, 344, 96, 64];
@@ -45,17 +46,18 @@ export function renderKeyAges(model) {
     zones: [{ start: 0, style: "ok", label: "current" }, { start: 0.7, style: "active", label: "due" },
       { start: 1, style: "error", label: "overdue" }],
     formatTick: (fraction) => isUniform ? formatSeconds(fraction * oldest.lifetimeSeconds) : `${Math.round(100 * fraction)}%`,
-  }), createNote(`Oldest: ${oldest.router}, ${formatSeconds(oldest.ageSeconds)}`), createKeyOmission(model));
+  }), createNote(`Oldest: ${formatRouterName(oldest.asn, oldest.router)}, ${formatSeconds(oldest.ageSeconds)}`), createKeyOmission(model));
 }
 
 export function renderViewAges({ signers }) {
   if (signers.length === 0) return setContent("view-ages", createNote("No signing router is reachable."));
   const getViewAge = ({ status: { view } }) => view.state === "expired" ? Infinity : view.age_seconds;
   const oldest = signers.reduce((left, right) => getViewAge(right) > getViewAge(left) ? right : left);
+  const oldestAge = getViewAge(oldest) === Infinity ? "expired" : formatSeconds(getViewAge(oldest));
   setContent("view-ages", createHistogram(signers.map((router) => getViewAge(router) / router.cycle_seconds), {
     maxValue: 2.4, binCount: 12, noun: "view",
     zones: [{ start: 0, style: "ok", label: "fresh" }, { start: 1, style: "active", label: "fresh, refresh missed" },
       { start: 2, style: "error", label: "stale" }],
     formatTick: (cycles) => formatCount(cycles, "cycle"),
-  }), createNote(`Oldest: ${oldest.name}, ${getViewAge(oldest) === Infinity ? "expired" : formatSeconds(getViewAge(oldest))}`));
+  }), createNote(`Oldest: ${formatRouterName(oldest.asn, oldest.name)}, ${oldestAge}`));
 }

@@ -3,6 +3,7 @@
 import {
   createBadge, createElement, createNote, createRow, createSKI, formatCount, formatList, formatSeconds, formatTime, isSKI, setContent,
 } from "./dom.js";
+import { formatRouterName } from "./names.js";
 import { createRolloverOmissions } from "./omissions.js";
 import { bindQueryForm } from "./poller.js";
 
@@ -26,6 +27,9 @@ const drainResults = {
 // hasCaughtUp reports whether a router that did not confirm the revocation of rollover has since read a later view.
 let hasCaughtUp = () => false;
 
+const formatRouters = (routers, count, maxCount) =>
+  formatList((routers ?? []).map(({ asn, router }) => formatRouterName(asn, router)), count, maxCount);
+
 // describeUnconfirmed names the routers that may still accept the old keys of rollover, or returns "" if there are none.
 export function describeUnconfirmed(rollover, maxCount) {
   if (!rollover.revocation_acknowledged_at) return "";
@@ -33,7 +37,7 @@ export function describeUnconfirmed(rollover, maxCount) {
   const lagging = named.filter((holdout) => !hasCaughtUp(holdout, rollover));
   const count = (rollover.holdout_count ?? 0) - named.length + lagging.length;
   if (count === 0) return "";
-  const names = lagging.length > 0 ? formatList(lagging.map(({ router }) => router), count, maxCount) : formatCount(count, "router");
+  const names = lagging.length > 0 ? formatRouters(lagging, count, maxCount) : formatCount(count, "router");
   return `${names} did not confirm the revocation, and may still accept the old key`;
 }
 
@@ -44,7 +48,6 @@ function createRisk(text, completeText = text) {
 }
 
 function createResult(rollover) {
-  const formatRouters = (routers, count) => formatList((routers ?? []).map(({ router }) => router), count);
   const isDone = rollover.phase === "done";
   const isFromLedger = isDone && !rollover.finished_at;
   const risks = [
@@ -69,8 +72,8 @@ function createResult(rollover) {
 export function createHistoryTable(rollovers) {
   if (rollovers.length === 0) return createNote("None.");
   return createElement("table", {}, createElement("tr", {}, titles.map((title) => createElement("th", {}, title))),
-    rollovers.map((rollover) => createRow(`${rollover.router}/${rollover.id}`, createElement("b", {}, rollover.router),
-      createResult(rollover), formatTime(rollover.started_at),
+    rollovers.map((rollover) => createRow(`${rollover.member}/${rollover.router}/${rollover.id}`,
+      createElement("b", {}, formatRouterName(rollover.member, rollover.router)), createResult(rollover), formatTime(rollover.started_at),
       [createBadge(rollover.emergency ? "emergency" : isSKI(rollover.old_ski) ? "scheduled" : "new key"),
         createElement("small", {}, ` ${rollover.actor}`)],
       createSKI(rollover.old_ski), createSKI(rollover.new_ski),

@@ -1,6 +1,7 @@
 // The looking glass.
 
 import { createBadge, createElement, createNote, createSKI, getElement, setContent } from "./dom.js";
+import { formatRouterName } from "./names.js";
 import { bindQueryForm } from "./poller.js";
 
 const hopExplanations = {
@@ -72,7 +73,7 @@ export function selectRouter(name) {
 }
 
 export function renderRouterNames({ routers }) {
-  setContent("router-names", routers.map((router) => createElement("option", { value: router.uniqueName })));
+  setContent("router-names", routers.map((router) => createElement("option", { value: formatRouterName(router.asn, router.name) })));
 }
 
 bindQueryForm("route-form", "routes", "api/routes", createRoutes);

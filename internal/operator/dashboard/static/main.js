@@ -6,6 +6,7 @@ import { renderHistory } from "./history.js";
 import { renderIslands } from "./islands.js";
 import { updateKeySigners } from "./key-search.js";
 import { renderRouterNames } from "./looking-glass.js";
+import { setRouters } from "./names.js";
 import { showLinkedPanel, startPolling } from "./poller.js";
 import { renderRollovers } from "./rollovers.js";
 import { renderRouters } from "./routers.js";
@@ -45,13 +46,11 @@ function buildModel({ time, verdict, nodes, topology, history, ledger, unreporte
   const keys = joinKeys(ledger, nodes, getAge);
   const revocationAges = findRevocationAges([...[...keys.values()].flatMap((key) => key.current ?? []), ...history], getAge);
   const islandIndexes = new Map(topology.islands.flatMap((asns, index) => asns.map((asn) => [asn, index])));
-  const routersByName = Map.groupBy(nodes.filter((node) => node.role === "router"), (node) => node.name);
   const routers = nodes.filter((node) => node.role === "router").map((node) => {
     const key = keys.get(`${node.asn}/${node.name}`) ?? keys.get(`${node.router?.asn}/${node.name}`);
     return {
       ...node, key, status: node.router,
       networkASN: node.router?.asn ?? node.asn, // node.asn is that of the member.
-      uniqueName: routersByName.get(node.name).length > 1 ? `AS${node.asn}/${node.name}` : node.name,
       islandIndex: node.router?.bgpsec ? islandIndexes.get(node.router.asn) : undefined,
       signsWithRevokedKey: node.signs_with_revoked_key || key?.revoked_signing_ski && key.revoked_signing_ski === node.router?.signing_ski,
       hasMissedRevocation: node.missed_revocation || node.router?.view.age_seconds > revocationAges.get(`${node.asn}/${node.name}`),
@@ -70,6 +69,7 @@ function buildModel({ time, verdict, nodes, topology, history, ledger, unreporte
 
 function showSnapshot(snapshot) {
   const model = buildModel(snapshot);
+  setRouters([...model.routers, ...model.unlistedRouters]);
   for (const render of [renderVerdict, renderTotals, renderAlarms, renderRollovers, renderHistory, renderKeyAges, renderViewAges,
     renderIslands, renderRouterNames, renderRouters, updateKeySigners]) {
     render(model);

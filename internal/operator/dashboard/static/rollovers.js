@@ -1,6 +1,7 @@
 // The rollovers in flight: phase, drain progress, and what each waits for.
 
 import { createBadge, createElement, createNote, formatCount, formatList, formatNumber, formatSeconds, setContent } from "./dom.js";
+import { formatRouterName } from "./names.js";
 import { createRolloverOmissions } from "./omissions.js";
 
 const phases = ["publish", "stage", "switch", "drain", "revoke", "purge"];
@@ -9,7 +10,7 @@ const maxRowCount = 100;
 // createRouterList names the first routers with their cause, and opens to show all that the CA names.
 function createRouterList(label, routers, count, getAge) {
   if (!routers) return null;
-  const names = formatList(routers.map(({ router, reason }) => `${router} (${reason})`), count, 2);
+  const names = formatList(routers.map(({ asn, router, reason }) => `${formatRouterName(asn, router)} (${reason})`), count, 2);
   return createElement("details", { "data-key": label }, createElement("summary", { class: "warning" }, `${label} ${names}`),
     routers.map(({ router, asn, reason, next_step: nextStep, wait_ends_at: waitEndsAt }) => createElement("div", {},
       `${router} (AS${asn}): ${reason}.`, nextStep && ` Next step: ${nextStep}.`,

@@ -4,6 +4,7 @@ import {
   createBadge, createElement, createRow, createSKI, formatNumber, formatSeconds, formatTime, getElement, setContent,
 } from "./dom.js";
 import { selectRouter } from "./looking-glass.js";
+import { formatRouterName } from "./names.js";
 import { getPageParameter, linkPanel, setPageParameter } from "./poller.js";
 
 const pageSize = 25;
@@ -43,7 +44,8 @@ function listLabels(router) {
 
 // Each column is [title, getValue, createCell]. An undefined value is an empty cell.
 const columns = [
-  ["Router", (router) => router.name, (name, router) => createElement("button", { click: () => selectRouter(router.uniqueName) }, name)],
+  ["Router", (router) => router.name,
+    (name, { asn }) => createElement("button", { click: () => selectRouter(formatRouterName(asn, name)) }, name)],
   ["Network", (router) => router.networkASN, (asn) => `AS${asn}`],
   ["State", getState, (state, router) => [state, ...listFlags(router)].map((label) => createBadge(label))],
   ["Island", getIslandNumber, formatNumber],
@@ -109,7 +111,7 @@ function updateTable(changes) {
 }
 
 export function renderRouters({ routers, unlistedRouters }) {
-  updateTable({ routers: [...routers, ...unlistedRouters].map((router) => ({ uniqueName: router.name, ...router, labels: listLabels(router) })) });
+  updateTable({ routers: [...routers, ...unlistedRouters].map((router) => ({ ...router, labels: listLabels(router) })) });
 }
 
 function applyFilter() {
