@@ -174,6 +174,20 @@ func TestRelayThatStallsOrDiesIsReplaced(t *testing.T) {
 	})
 }
 
+func TestSlowRelaysDoNotEndEveryRelayedSession(t *testing.T) {
+	t.Parallel()
+	star := startStar(t, false, "--cycle", "30s")
+	star.blockCaches("b")
+	waitForSessionCount := func(isExpected func(count int) bool) {
+		require.Eventually(t, func() bool { return isExpected(len(star.listRelayPeers("b"))) }, starTimeout, 20*time.Millisecond)
+	}
+	waitForSessionCount(func(count int) bool { return count == 2 })
+	star.blockConnections(func(connection inventory.Connection) bool { return connection.Kind == inventory.KindRelay })
+	waitForSessionCount(func(count int) bool { return count < 2 })
+	time.Sleep(5 * time.Second) // It exceeds the query interval and the short timeout together.
+	assert.Len(t, star.listRelayPeers("b"), 1)
+}
+
 func TestRelayCanBeTurnedOff(t *testing.T) {
 	star := initStar(t, false)
 	editSettings(star.testLab, star.FindNode("router:c"), func(settings *router.Config) { settings.Peers[0].Relay = new(false) })

@@ -185,7 +185,20 @@ func (c *Client) updateRelayedSessions(ctx context.Context, group *sync.WaitGrou
 			status.IsInUse = status.IsInUse || relayed.latest != nil
 		}
 	}
+	c.assignRelayedTimeouts()
 	return status
+}
+
+// assignRelayedTimeouts gives one connected relayed session the timeout of a direct one. Slow relays then cannot end all sessions,
+// whose new handshakes would take longer than the awaited answers. The others keep the short timeout, which replaces a stalled
+// relay. So does an only session while another attempt is possible.
+func (c *Client) assignRelayedTimeouts() {
+	sessions, isAssigned := c.listSessions()[len(c.sessions):], false
+	for _, relayed := range sessions {
+		isSelected := !isAssigned && relayed.connected && (len(sessions) > 1 || !c.options.Relay.HasPath(c.identities[relayed.address]))
+		relayed.rtrClient.SetDirectTimeout(isSelected)
+		isAssigned = isAssigned || isSelected
+	}
 }
 
 func (c *Client) startRelayedSession(ctx context.Context, group *sync.WaitGroup, direct *cacheSession, cache identity.Identity) {

@@ -73,6 +73,8 @@ type Client struct {
 	offeredBase    atomic.Pointer[Update]
 	// timeout limits the handshake, each write and each pause within a response.
 	timeout time.Duration
+	// minTimeout is a time.Duration: see SetDirectTimeout.
+	minTimeout atomic.Int64
 	// base is the Update from which the next Serial Query starts, or nil.
 	base *Update
 	// refreshDelay follows a successful query, and retryDelay a failed one.
@@ -180,7 +182,7 @@ func (c *Client) runSession(ctx context.Context, version uint8) error {
 	if server, err := identity.FromConnection(transport.tlsState); err == nil {
 		c.server.Store(&server)
 	}
-	transport.watchdog = &c.watchdog
+	transport.watchdog, transport.minTimeout = &c.watchdog, &c.minTimeout
 	session := &clientSession{stream: transport, client: c, version: version}
 	if session.extended {
 		group.Go(func() { cancel(session.sendReports(ctx)) })

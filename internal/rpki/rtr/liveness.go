@@ -96,6 +96,15 @@ func (c *Client) adjustTimeout(duration time.Duration) {
 	}
 }
 
+// SetDirectTimeout sets whether a relayed session has the timeout of a direct one, from its next read or write.
+func (c *Client) SetDirectTimeout(isEnabled bool) {
+	var timeout time.Duration
+	if isEnabled {
+		timeout = computeTimeout(c.options.Cycle)
+	}
+	c.minTimeout.Store(int64(timeout))
+}
+
 // acceptServer reports whether server may be the client's cache.
 func (c *Client) acceptServer(server identity.Identity) bool {
 	expected := c.options.Identity

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
@@ -31,6 +32,8 @@ type stream struct {
 	// isIdle means that the peer owes no input, and that the reader has set the deadline. watchdog, if set, times all other reads.
 	isIdle   bool
 	watchdog *watchdog
+	// minTimeout, if set, holds a time.Duration to which both timeouts are raised.
+	minTimeout *atomic.Int64
 }
 
 // openStream completes the handshake if connection is a *tls.Conn.
@@ -59,6 +62,13 @@ func (s *stream) hasLatestExtensions() bool {
 	return s.tlsState.NegotiatedProtocol == ExtensionProtocol
 }
 
+func (s *stream) raiseTimeout(timeout time.Duration) time.Duration {
+	if s.minTimeout == nil {
+		return timeout
+	}
+	return max(timeout, time.Duration(s.minTimeout.Load()))
+}
+
 // Read implements io.Reader for the buffered input.
 func (s *stream) Read(buffer []byte) (length int, err error) {
 	if s.isIdle {
@@ -72,7 +82,7 @@ func (s *stream) Read(buffer []byte) (length int, err error) {
 			}
 		}()
 	}
-	if err := s.connection.SetReadDeadline(time.Now().Add(s.readTimeout)); err != nil {
+	if err := s.connection.SetReadDeadline(time.Now().Add(s.raiseTimeout(s.readTimeout))); err != nil {
 		return 0, err
 	}
 	return s.connection.Read(buffer)
@@ -83,7 +93,7 @@ func (s *stream) flushOutput(output *encoder) error {
 	if len(output.buffer) == 0 {
 		return nil
 	}
-	if err := s.connection.SetWriteDeadline(time.Now().Add(s.writeTimeout)); err != nil {
+	if err := s.connection.SetWriteDeadline(time.Now().Add(s.raiseTimeout(s.writeTimeout))); err != nil {
 		return err
 	}
 	_, err := s.connection.Write(output.buffer)
