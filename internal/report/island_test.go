@@ -387,3 +387,19 @@ func TestSessionResetDoesNotRemoveARouterThatIsUnknownToANewLeader(t *testing.T)
 	f.sendReport("a")
 	assert.Equal(t, "a", f.listAwaited())
 }
+
+func TestNewLeaderAwaitsACutOffRouterWhoseSessionHasJustEnded(t *testing.T) {
+	for silence, expected := range map[time.Duration]string{0: "a", 3 * testCycle: "a b"} {
+		for _, details := range []api.RouterDetails{
+			{FormerPeerIDs: []uint64{api.ComputeReporterID(64501, "b")}}, {RetainedPeerIDs: []uint64{api.ComputeReporterID(64501, "b")}},
+		} {
+			f := newIslandFixture()
+			f.sendReport("b", "a")
+			f.now = f.now.Add(silence + time.Second)
+			report := buildSessionReport("a", 1)
+			report.Details = &details
+			f.AddReport(report, f.now)
+			assert.Equal(t, expected, f.listAwaited(), "after %s with %+v", silence, details)
+		}
+	}
+}

@@ -256,7 +256,15 @@ func (t *topology) markPeers(v *vertex) {
 func (t *topology) hasOutlivedReports(v, witness *vertex, entry *session) bool {
 	// A heartbeat is sent after one poll interval, and its cache forwards it after at most another.
 	limit := 2*t.cycle.PollInterval() + max(t.cycle.DefaultHoldTime(), v.getDetails().HoldTime, witness.getDetails().HoldTime)
-	return witness.getLastClaimTime(entry).After(v.lastReportAt.Add(limit))
+	lastClaimedAt := witness.getLastClaimTime(entry)
+	if lastClaimedAt.IsZero() && entry.expiresAt.IsZero() { // It ended before this leader's term, but recently enough to be listed.
+		maxAge := t.cycle.SessionLinger()
+		if entry.state == sessionRetained {
+			maxAge = max(maxAge, t.cycle.FreshnessLimit())
+		}
+		lastClaimedAt = witness.lastReportAt.Add(-maxAge)
+	}
+	return lastClaimedAt.After(v.lastReportAt.Add(limit))
 }
 
 // assignRole also links a stopped router to its last peers, as long as one of them retains its routes or it is dormant.

@@ -33,6 +33,11 @@ func (l *link) describeEnd(previous *endedSession) *endedSession {
 // addSessions adds the BGPsec sessions from which the repository derives the islands.
 func (r *router) addSessions(details *api.RouterDetails) {
 	isRelay, isRetained := map[uint64]bool{}, map[uint64]bool{}
+	for id, endedAt := range r.previousSessions {
+		if r.isLingering(endedAt) {
+			isRetained[id] = false
+		}
+	}
 	for _, p := range r.peers.listPeers() {
 		history := p.sessions.Load()
 		if current := history.link; current.carriesBGPsec() {
@@ -42,7 +47,7 @@ func (r *router) addSessions(details *api.RouterDetails) {
 			isRelay[id] = current.session.Features.Has(bgp.FeatureRelay) && (wasRelay || !isListed)
 		}
 		if ended := history.lastBGPsec; ended != nil {
-			if isRetaining := p.receiver.IsRetaining(); isRetaining || clock.Now()-ended.endedAt < r.cycle.SessionLinger() {
+			if isRetaining := p.receiver.IsRetaining(); isRetaining || r.isLingering(ended.endedAt) {
 				isRetained[ended.reporterID] = isRetained[ended.reporterID] || isRetaining
 			}
 		}

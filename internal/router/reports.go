@@ -54,6 +54,7 @@ func (r *router) sendReports(ctx context.Context) error {
 		report.Fresh = r.views.getAppliedSnapshot().getFreshTime() > 0
 		report.Details = details
 		r.viewClient.Report(report)
+		notify.Send(r.signals.reported)
 		select {
 		case <-ctx.Done():
 			return nil

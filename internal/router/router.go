@@ -40,11 +40,13 @@ import (
 )
 
 // signals wake the router's goroutines through notify.Send.
-type signals struct{ session, established, monitor, report, drain, fallback chan struct{} }
+type signals struct{ session, established, monitor, report, reported, drain, fallback chan struct{} }
 
 func newSignals() signals {
 	create := func() chan struct{} { return make(chan struct{}, 1) }
-	return signals{session: create(), established: create(), monitor: create(), report: create(), drain: create(), fallback: create()}
+	return signals{
+		session: create(), established: create(), monitor: create(), report: create(), reported: create(), drain: create(), fallback: create(),
+	}
 }
 
 type router struct {
@@ -56,6 +58,8 @@ type router struct {
 	cycle        model.Cycle
 	restarted    bool
 	hasRunBefore bool
+	// previousSessions is what the previous process left in sessionsFileName.
+	previousSessions sessionEnds
 	// idlePeerNames is what the previous process left in idlePeersFileName.
 	idlePeerNames   []string
 	originateWriter durable.TimeoutWriter
@@ -122,7 +126,7 @@ func Run(ctx context.Context, configPath string) error {
 	r.registerMetrics()
 	process.SetReloadHook(r.reloadConfig)
 	tasks := []func(context.Context) error{r.runSpeaker, r.views.followViews, r.monitorView, r.followKernel, r.monitorRouting,
-		r.saveIdlePeers}
+		r.saveIdlePeers, r.saveSessions}
 	tasks = append(tasks, func(ctx context.Context) error {
 		context.AfterFunc(ctx, endLifetime)
 		<-lifetime.Done()
@@ -190,6 +194,7 @@ func (r *router) openFiles() (err error) {
 	r.signing.updateMembership()
 	r.restarted, r.hasRunBefore = detectRestart(r.config.DataDirectory.String())
 	r.loadIdlePeers()
+	r.previousSessions = r.loadSessions()
 	if err := r.peerStates.loadFile(r.config.DataDirectory.String()); err != nil {
 		return err
 	}
