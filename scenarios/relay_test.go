@@ -175,7 +175,6 @@ func TestRelayThatStallsOrDiesIsReplaced(t *testing.T) {
 }
 
 func TestSlowRelaysDoNotEndEveryRelayedSession(t *testing.T) {
-	t.Parallel()
 	star := startStar(t, false, "--cycle", "30s")
 	star.blockCaches("b")
 	waitForSessionCount := func(isExpected func(count int) bool) {

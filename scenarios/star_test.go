@@ -60,7 +60,7 @@ func initStar(t *testing.T, isExtended bool, initArguments ...string) *starLab {
 	for name, content := range files {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
-	lab := labtest.InitLab(t, append(initArguments, "--topology", directory, "--cycle", starCycle.String())...)
+	lab := labtest.InitLab(t, append([]string{"--topology", directory, "--cycle", starCycle.String()}, initArguments...)...)
 	return &starLab{newTestLab(t, lab)}
 }
 

@@ -28,6 +28,8 @@ const (
 	FeatureRestartRounds Features = 0x1000
 	// FeaturePathKeys lets an unsigned route name the keys of the signatures that were removed from it.
 	FeaturePathKeys Features = 0x2000
+	// FeatureRetiredKeys means that the router can tell a retired key from a revoked one, and so takes its routes signed.
+	FeatureRetiredKeys Features = 0x4000
 )
 
 // FeatureReplacementQuery lets a router ask an iBGP peer whether a withdrawal would leave it without a route.

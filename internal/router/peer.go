@@ -104,6 +104,9 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 	if p.offersRelay() {
 		capabilities.Features |= bgp.FeatureRelay
 	}
+	if r.recognizesRetiredKeys() {
+		capabilities.Features |= bgp.FeatureRetiredKeys
+	}
 	if awaitsView {
 		capabilities.Features |= bgp.FeatureAwaitsView
 	}
@@ -291,6 +294,7 @@ func (p *peer) getSessionEvent() transition.Event {
 	return transition.Event{
 		Peer: p.config.Name, ASN: p.config.ASN, Established: current != nil, Retained: p.receiver.IsRetaining(),
 		BGPsec: current.receivesBGPsec(), Relay: current != nil && current.session.Features.Has(bgp.FeatureRelay),
+		KeepsRetired: current != nil && current.session.Features.Has(bgp.FeatureRetiredKeys),
 	}
 }
 

@@ -35,10 +35,14 @@ func (p *peer) newLinkRelay(session *bgp.Session) linkRelay {
 	return state
 }
 
-// offersRelay is false for a signing router that has only standard caches. Such a router cannot tell a retired key from a
-// revoked one, and its peers send the routes under a retired key signed on relay sessions.
+// offersRelay is false for a signing router that has only standard caches. No relay can give it a key.
 func (p *peer) offersRelay() bool {
-	return !p.config.isRelayDisabled && (!p.router.config.BGPsec || p.router.viewClient.HasPathsealCache())
+	return !p.config.isRelayDisabled && p.router.recognizesRetiredKeys()
+}
+
+// recognizesRetiredKeys is false for a signing router that has only standard caches, to which every revocation is an emergency.
+func (r *router) recognizesRetiredKeys() bool {
+	return !r.config.BGPsec || r.viewClient.HasPathsealCache()
 }
 
 // awaitsView is true from the start until the router is ready to validate, or has waited long enough.

@@ -1,6 +1,9 @@
 package router
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,5 +30,24 @@ func TestReportListsEstablishedAndEndedSessionsAtOnce(t *testing.T) {
 	waitForValue(t, "established and ended peers", [2]int{0, 1}, func() [2]int {
 		details := getDetails()
 		return [2]int{len(details.PeerIDs), len(details.RetainedPeerIDs) + len(details.FormerPeerIDs)}
+	})
+}
+
+func TestRestartedRouterReportsTheSessionsOfItsPreviousProcess(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	upstream, signed, legacy := h.startFabric()
+	waitForValue(t, "error of the sessions file", nil, func() error {
+		_, err := os.Stat(filepath.Join(h.config.DataDirectory.String(), sessionsFileName))
+		return err
+	})
+	previousIncarnation := h.getReport().Incarnation
+	for _, peer := range []*testPeer{upstream, signed, legacy} {
+		peer.speaker.Close()
+	}
+	h.stop()
+	h.startRouter()
+	waitForValue(t, "former peers of the new process", true, func() bool {
+		report := h.getReport()
+		return report.Incarnation != previousIncarnation && report.Details != nil && slices.Equal(report.Details.FormerPeerIDs, []uint64{0})
 	})
 }

@@ -31,11 +31,11 @@ func (p *testPeer) announceStripped(start, end int, keys ...*testKey) {
 	}
 }
 
-// startRetirementFabric is startFabric with a relay session to the peer "signed" and a standard BGPsec session to "legacy".
-func (h *harness) startRetirementFabric() (upstream, relay, standard *testPeer) {
+// startRetirementFabric is startFabric with bgp.FeatureRetiredKeys at the peer "signed" and a standard BGPsec session to "legacy".
+func (h *harness) startRetirementFabric() (upstream, signed, standard *testPeer) {
 	h.startSigningRouter(nil)
 	upstream, standard = h.connectPeer(upstreamASN, true), h.connectPeer(legacyASN, true)
-	h.peerFeatures = bgp.FeatureRelay
+	h.peerFeatures = bgp.FeatureRetiredKeys
 	return upstream, h.connectPeer(signedASN, true), standard
 }
 
@@ -47,9 +47,9 @@ func TestRoutesUnderRetiredKeyChangeOnlyTheirLabelUntilTheirReplacementsArrive(t
 	h := newHarness(t, time.Hour)
 	h.config.Peers[0].RequireBGPsec = true
 	newKey := newTestKey(t, originASN)
-	upstream, relay, standard := h.startRetirementFabric()
+	upstream, signed, standard := h.startRetirementFabric()
 	upstream.announceRoutes(0, 6, h.originKey, h.upstreamKey)
-	relay.waitForRoutes(6, h.key)
+	signed.waitForRoutes(6, h.key)
 	standard.announceUnsigned(0, 1) // It is shorter, so it would displace an unsigned route.
 	h.waitForReceived(api.ReceivedCounts{Valid: 6, Unsigned: 1})
 	bestChangeCount := h.getStatus().Counters.BestChanges
@@ -61,22 +61,22 @@ func TestRoutesUnderRetiredKeyChangeOnlyTheirLabelUntilTheirReplacementsArrive(t
 	assert.Equal(t, []string{"retired", "verified", "retired-key"}, []string{route.State, route.Hops[0].Result, route.Hops[1].Result})
 	standard.waitForRoutes(6, nil)
 	assert.Equal(t, bestChangeCount, h.getStatus().Counters.BestChanges)
-	assert.Equal(t, 6, readField(relay, &relay.updateCount))
+	assert.Equal(t, 6, readField(signed, &signed.updateCount))
 
 	// Route 7 has the signatures of another prefix.
 	upstream.announceRoutes(4, 7, h.originKey, h.upstreamKey)
 	upstream.send(upstream.encodePaths(7, signPaths(0, 1, h.originKey, h.upstreamKey)))
 	h.waitForReceived(api.ReceivedCounts{Retired: 7, Unsigned: 1, Invalid: 1})
-	relay.waitForRoutes(7, h.key)
+	signed.waitForRoutes(7, h.key)
 	standard.waitForRoutes(7, nil)
 
 	upstream.announceRoutes(0, 7, newKey, h.upstreamKey)
 	h.waitForReceived(api.ReceivedCounts{Valid: 7, Unsigned: 1, Invalid: 1})
 	standard.waitForRoutes(7, h.key)
-	assert.Zero(t, readField(relay, &relay.withdrawalCount)+readField(standard, &standard.withdrawalCount))
+	assert.Zero(t, readField(signed, &signed.withdrawalCount)+readField(standard, &standard.withdrawalCount))
 }
 
-func TestPackedRoutesUnderRetiredKeyGoUnsignedToAPeerWithoutTheRelay(t *testing.T) {
+func TestPackedRoutesUnderRetiredKeyGoUnsignedToAPeerThatWouldRejectThem(t *testing.T) {
 	h := newHarness(t, time.Hour)
 	newKey, newUpstreamKey := newTestKey(t, originASN), newTestKey(t, upstreamASN)
 	upstream, downstream := h.startPackedFabric(newKey, newUpstreamKey)
@@ -98,12 +98,12 @@ func TestPackedRoutesUnderRetiredKeyGoUnsignedToAPeerWithoutTheRelay(t *testing.
 func TestRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation(t *testing.T) {
 	const cycle = model.Cycle(4 * time.Second)
 	h := newHarness(t, time.Duration(cycle))
-	upstream, relay, standard := h.startRetirementFabric()
+	upstream, signed, standard := h.startRetirementFabric()
 	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
-	relay.waitForRoutes(5, h.key)
+	signed.waitForRoutes(5, h.key)
 	revokedAt := time.Now()
 	h.retireOriginKey(revokedAt)
-	relay.waitForRoutes(0, nil)
+	signed.waitForRoutes(0, nil)
 	standard.waitForRoutes(0, nil)
 	assert.Greater(t, time.Since(revokedAt), time.Duration(cycle))
 	assert.Less(t, time.Since(revokedAt), cycle.FreshnessLimit())
@@ -158,9 +158,9 @@ func TestRouterThatLearnsOfARetirementTooLateKeepsNoRoute(t *testing.T) {
 func TestEmergencyMakesARetiredKeyAStolenOne(t *testing.T) {
 	h := newHarness(t, time.Hour)
 	h.config.Policies = []policy.Config{{Name: "in", Rules: []policy.RuleConfig{{PathState: "valid", AddCommunities: []string{"1:1"}}}}}
-	upstream, relay, standard := h.startRetirementFabric()
+	upstream, signed, standard := h.startRetirementFabric()
 	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
-	relay.waitForRoutes(5, h.key)
+	signed.waitForRoutes(5, h.key)
 	h.retireOriginKey(time.Now())
 	h.config.Peers[0].ImportPolicies = []string{"in"}
 	require.NoError(t, h.reloadConfig())
@@ -170,7 +170,7 @@ func TestEmergencyMakesARetiredKeyAStolenOne(t *testing.T) {
 	h.retiredKeys = nil
 	h.publishKeys(h.upstreamKey, h.key)
 	assert.Zero(t, h.getStatus().Routes.Best)
-	relay.waitForRoutes(0, nil)
+	signed.waitForRoutes(0, nil)
 	standard.waitForRoutes(0, nil)
 	upstream.announceRoutes(5, 6, h.originKey, h.upstreamKey)
 	h.waitForReceived(api.ReceivedCounts{Invalid: 6})

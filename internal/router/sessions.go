@@ -80,12 +80,15 @@ func (r *router) waitUntil(ctx context.Context, timeout time.Duration, condition
 	return true
 }
 
-// needsRenegotiation reports whether the session was opened with another BGPsec or relay offer than today's.
+// needsRenegotiation reports whether the session was opened with another offer of BGPsec, the relay or retired keys than today's.
 // A peer that offered no BGPsec has nothing to gain, and restarts the session itself when it does.
 // If both lacked a view, neither has seen an offer, and only FeatureBGPsecConfigured tells them from legacy routers.
 func (l *link) needsRenegotiation() bool {
 	session := l.session
-	if session.Remote.Features.Has(bgp.FeatureRelay) && session.Features.Has(bgp.FeatureRelay) != l.peer.offersRelay() {
+	hasChanged := func(feature bgp.Features, isOffered bool) bool {
+		return session.Remote.Features.Has(feature) && session.Features.Has(feature) != isOffered
+	}
+	if hasChanged(bgp.FeatureRelay, l.peer.offersRelay()) || hasChanged(bgp.FeatureRetiredKeys, l.peer.router.recognizesRetiredKeys()) {
 		return true
 	}
 	peerOffersBGPsec := session.Remote.BGPsecSend != familySet{} || session.Remote.BGPsecReceive != familySet{}

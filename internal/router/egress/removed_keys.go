@@ -85,7 +85,7 @@ func (p *Pipeline) QueueRelabeledRoutes(ids []model.KeyID) {
 
 // stripsRetiredRoutes reports whether the peer takes signed routes, but would reject those under a retired key.
 func (s *Sender) stripsRetiredRoutes() bool {
-	return s.SendsBGPsec() && !s.session.Features.Has(bgp.FeatureRelay)
+	return s.SendsBGPsec() && !s.session.Features.Has(bgp.FeatureRetiredKeys)
 }
 
 // isStripped reports whether the valid routes with a path are sent unsigned because of a retired key.

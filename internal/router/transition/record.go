@@ -132,11 +132,13 @@ type Event struct {
 	RemovedKeys []model.KeyID  `json:"removed_keys,omitempty"`
 	Established bool           `json:"established,omitempty"`
 	Relay       bool           `json:"relay,omitempty"`
-	Retained    bool           `json:"retained,omitempty"`
-	Reason      string         `json:"reason,omitempty"`
-	Key         model.KeyID    `json:"key,omitzero"`
-	InUse       bool           `json:"in_use,omitempty"`
-	Count       int            `json:"count,omitempty"`
+	// KeepsRetired means that routes under a retired key stay signed. Relay implies it.
+	KeepsRetired bool        `json:"keeps_retired,omitempty"`
+	Retained     bool        `json:"retained,omitempty"`
+	Reason       string      `json:"reason,omitempty"`
+	Key          model.KeyID `json:"key,omitzero"`
+	InUse        bool        `json:"in_use,omitempty"`
+	Count        int         `json:"count,omitempty"`
 }
 
 // Record is one entry of a stream.

@@ -189,7 +189,7 @@ func (c *TableChecker) recordExports(best *transition.Route, offset int32) {
 			hops = best.Hops
 		}
 		isSigned := best.State != model.RouteUnsigned && session != nil && (session.BGPsec || c.fallbacks[peer.Name]) &&
-			(best.State != model.RouteRetired || session.Relay)
+			(best.State != model.RouteRetired || session.Relay || session.KeepsRetired)
 		binary.BigEndian.PutUint16(c.table.Exported[peer.Name][offset:], computeFingerprint(hops, isSigned))
 	}
 }
