@@ -69,6 +69,65 @@ The same window ended a drain's fixed wait. The model had not found it.
 This departs from the bound for a dead router: one that was cut off before it died delays a gate for 210 s after its last session.
 A router that stays away for longer and returns still cut off lacks the key, as does any cut-off router that joins an island.
 
+## The counterexamples on real processes
+
+`knownissues/scripts/drain-misses-retained-routes` stages them on a chain whose last router has `require_bgpsec`. The table gives the routes lost, of 20, in one run each.
+
+| Seed | Last router has the relay | It has `relay = false` | It has only a standard cache |
+|---|---|---|---|
+| 1192 | not run | 0, after the changes | not run |
+| 100065 | 0 | **20**, now 0 | 0, after the changes: the extent is unknown |
+| 168 | 0 | **20** | **20**, now 0 |
+
+So "they are `retired` until then" protected only relay peers. Two changes followed:
+
+- A retired route went unsigned to every peer without the relay, which only stood for "has a Pathseal cache". That now has its own feature bit.
+- A router stores its sessions and reports those of its previous process as ended, so a new leader learns of them. Sessions in the Raft log would cost a write per flap,
+  and linking all recently restarted routers would merge unrelated islands. A session is still forgotten if the leader changes and neither end can report it: both have lost their disks, or are down and unknown to every cache.
+
+Seed 202200 could not be staged: a blocked session ends at its hold timer, before the linger time, and takes the routes with it. It needs a live session that stalls a withdrawal
+for 210 s, and the route at risk is then one that has been withdrawn.
+
+## Degraded caches, and cut-off routers after an election
+
+A degraded view is fresh and at the right position, but lacks a member's latest publication. `knownissues/scripts/degraded-view-lacks-new-key` causes one with a cache's clock.
+
+| Case | Result | Change |
+|---|---|---|
+| All of a router's caches are degraded, and its session is reset | It left the stage gate, and lost 20 of 20 routes. | It holds scheduled stage gates of the degraded network while an ended session links it. Counting it as cut off would let one member's expired manifest make every dead router delay every gate. |
+| One of three is degraded | The gate opened on a healthy cache's view. At each later publication that the degraded cache read first, the key left the view: 140 outages in ten rollovers of another router. | The selector skips an update that would remove a key which another cache validates. Merging the two would leave the view without one age. |
+
+A review of the unit tests showed that an election erased the knowledge that a router was cut off. A listed peer that has not reported to this leader now counts as cut off,
+and so does one whose last report is older than a listed session's end can explain.
+
+## Foreign peers keep their waits
+
+A foreign peer costs its island two cycles for a young key and two per drain. A killed router that had one holds a young standby's stage gate, in the islands of unknown extent, for up to seven days.
+No evidence of a router was found that shortens these safely in the usual case:
+
+| Evidence | Why it is not used |
+|---|---|
+| The peer has consumed the re-signs, or its RTR session has the key | It says nothing of the routers behind the peer. Their standard caches treat the revocation as an emergency, so `retired` does not cover a mistake. |
+| No route under the key went to a foreign peer for two cycles | Safe for the drain, but it needs a history per key across sessions and restarts, and a BGPsec peer normally gets routes under most keys of the island. |
+| The silent router's Pathseal peers and caches have lost it | A partition looks the same and can spare the foreign session. The router then gets routes under a key that it lacks, and no relay can bring it. |
+| The router reported that it was stopping | Safe for the stage gate, since views are not stored. A killed router cannot send it, and `rollover exempt` covers a planned stop. |
+
+## Late emergencies under starvation
+
+60 routers (4 without caches), 108 processes on two cores that other work shared, 20 s cycles, and two waves of 60 scheduled rollovers and 30 emergencies. Profiles showed
+about one core in all, 5% of it for the leader and a fifth of a replica's for TLS handshakes. The table has the first wave's medians, in seconds after the request.
+
+| Run | The CA decides | Half of the routers have dropped the key | The last has | The CA's commit is acknowledged |
+|---|---|---|---|---|
+| Before, three runs | 10.0 | 15.5, 16.9, 18.5 | 45.2, 56.6, 57.6 | 37.2, 43.7, 41.3 |
+| After, one run beside the third | 10.0 | 24.8 | 25.2 | 42.0 |
+
+- The revocation does go first, as a record. The audit dates it by the commit, which took 6 to 21 s and waits for the one in flight.
+- The routers without caches were last, by 30 to 40 s. One slow answer ended each relayed session after 1 s, and the new handshakes failed for the same slowness. Now one relayed session
+  has a direct one's timeout. A longer timeout for all would slow the replacement of a stalled relay.
+- An emergency without a published standby waits for that commit before it switches, as documented, and decided up to 51 s after its request. Revoking first would cost its routes.
+- In the last two runs, 15 and 16 routers used the fallback, whose 30 s are 1 s at this cycle. The audit reports that as P2 violations, so no run passed it.
+
 ## Measurements
 
 On a machine with a load of about 200 on 32 cores, five routers, default timers, and a fault at a router of another island
