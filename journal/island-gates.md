@@ -77,7 +77,7 @@ A router that stays away for longer and returns still cut off lacks the key, as 
 |---|---|---|---|
 | 1192 | not run | 0, after the changes | not run |
 | 100065 | 0 | **20**, now 0 | 0, after the changes: the extent is unknown |
-| 168 | 0 | **20** | **20**, now 0 |
+| 168 | 0 | **20**, now 0 | **20**, now 0 |
 
 So "they are `retired` until then" protected only relay peers. Two changes followed:
 
@@ -126,7 +126,7 @@ about one core in all, 5% of it for the leader and a fifth of a replica's for TL
 - The routers without caches were last, by 30 to 40 s. One slow answer ended each relayed session after 1 s, and the new handshakes failed for the same slowness. Now one relayed session
   has a direct one's timeout. A longer timeout for all would slow the replacement of a stalled relay.
 - An emergency without a published standby waits for that commit before it switches, as documented, and decided up to 51 s after its request. Revoking first would cost its routes.
-- In the last two runs, 15 and 16 routers used the fallback, whose 30 s are 1 s at this cycle. The audit reports that as P2 violations, so no run passed it.
+- In the last two runs, 15 and 16 routers used the fallback, whose 30 s are 1 s at this cycle. The audit reports that as P2 violations, so no run passed it. The only route losses were the emergencies', 0 to 97 s in all.
 
 ## Measurements
 
