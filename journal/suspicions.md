@@ -41,6 +41,7 @@ What model testers and reviewers suspected, and what was tried. "Router test" me
 | K16, K22, K39, K41: size, memory and delay at full scale; K19: another vendor's router | **Not tried** | |
 | Documented limits: K9, K32 to K35, K40, K48 | **Not tried** | |
 | Emergencies miss their deadline at a cycle of 3 s | Soak 9301 twice, 1,500 rollovers on two labs | Five violations in the first run. Four followed a loss of the leader in both labs within one second, which suggests a stall of their shared disk; that was not measured. The second run had no violation, and no fsync above 0.5 s. |
+| Six emergencies of the [last soak of v0.3.0](final-checks.md) were late on busy cores | Seed 9301 at a cycle of 3 s: 503 rollovers and 50 faults, at a load average of 190 to 300 on 32 cores | Not shown; that is a twentieth of the soak. The two that were traced waited 2.5 s for a publication, and an emergency now has 2 or 3 Raft entries instead of 10 to 14. The deadline is 1.8 s plus the audit's allowance of 2 s, so a machine that is slow enough still misses it. |
 | The replicas' tests exhaust 20,000 descriptors | `-test.parallel 16` on three cores | No leak was found. They are the sockets of the tests' proxies, two for each connection between replicas: at most 5,759 in a passing run, and over 9,000 on two cores. At a 5 s cycle, a real leader rose from 67 to a constant 154 while a follower was paused for two minutes, and returned to 61. |
 
 ## Outages in an emergency (K58)
