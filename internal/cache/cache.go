@@ -25,7 +25,9 @@ import (
 const maxTALBytes = 64 << 10
 
 // Run runs the cache that the file at configPath describes until ctx ends or a signal stops it.
-func Run(ctx context.Context, configPath string) error {
+func Run(ctx context.Context, configPath string) error { return runCache(ctx, configPath, nil) }
+
+func runCache(ctx context.Context, configPath string, discardingSync DiscardingSync) error {
 	settings, err := LoadConfig(configPath)
 	if err != nil {
 		return err
@@ -82,6 +84,9 @@ func Run(ctx context.Context, configPath string) error {
 	recordReader := feed.NewReader(recordTransport, verifier, records)
 	mirror.ReadRevocations = recordReader.ReadUpTo
 	source, runArchive := addArchive(node, settings, mirror)
+	if discardingSync != nil {
+		source, output.validate = discardingMirror{mirror, discardingSync}, acceptEmptyView
+	}
 	reader = newFetcher(source, output, cycle)
 	reader.replicaCount = len(settings.Repository)
 	replicas := failover.NewGroup(settings.Repository, cycle)

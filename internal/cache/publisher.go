@@ -48,7 +48,9 @@ type publisher struct {
 
 	mutex     sync.Mutex
 	validator *rpki.Validator
-	trust     trustFollower
+	// validate is validator.Validate, except in RunLightweight.
+	validate func(now time.Time) *rpki.Result
+	trust    trustFollower
 	// getRevocations returns the cache's current records.
 	getRevocations func() *revocation.Log
 	result         *rpki.Result
@@ -63,6 +65,7 @@ func newPublisher(
 ) *publisher {
 	p := &publisher{validator: rpki.NewPendingValidator(tal), server: server, alarms: alarms, cycle: cycle, maxROACount: rtr.MaxROACount,
 		getRevocations: getRevocations, result: &rpki.Result{}, published: make(chan struct{}), endedManifests: map[uint32]*big.Int{}}
+	p.validate = func(now time.Time) *rpki.Result { return p.validator.Validate(now) }
 	p.updateOriginRetention()
 	p.publishRevocations()
 	return p
@@ -110,7 +113,7 @@ func (p *publisher) applyUpdate(update *rrdp.Update) error {
 func (p *publisher) validateAndPublish(update *rrdp.Update, now time.Time) {
 	// Routers refuse a response with too many payloads, and the revocations in it as well.
 	p.validator.LimitROAs(p.maxROACount)
-	p.result = p.validator.Validate(now)
+	p.result = p.validate(now)
 	excluded := p.validator.ListExcludedCAs()
 	p.alarms.Set(len(excluded) > 0, alarmROALimit, daemon.SeverityCritical,
 		fmt.Sprintf("the repository has more than %d ROA payloads; those of the CAs with the SKIs %q are not served", p.maxROACount,

@@ -22,6 +22,9 @@ func initWithExecutable(ctx context.Context, executable, directory string, optio
 	if options.PrefixCount != 0 {
 		arguments = append(arguments, fmt.Sprint("--prefixes=", options.PrefixCount))
 	}
+	if options.Scale != nil {
+		arguments = append(arguments, fmt.Sprint("--scale=", *options.Scale))
+	}
 	if options.ROAs != nil {
 		arguments = append(arguments, fmt.Sprint("--roas=", *options.ROAs))
 	}

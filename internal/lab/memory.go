@@ -16,6 +16,8 @@ const (
 	// The private memory of a daemon without routes. Replicas, caches and signing routers hold keys.
 	processBytes    = 8 << 20
 	keyStorageBytes = 10 << 20
+	// lightweightBytes is the mean cost of a lightweight node to its supervisor.
+	lightweightBytes = 2 << 20
 	// signingBytes is a signing router's additional cost of views and verification tables.
 	signingBytes = 16 << 20
 	// bytesPerPrefix is a router's cost of one prefix over all its peers.
@@ -45,6 +47,10 @@ func estimateRouterBytes(isSigning bool, prefixCount, signedRouteCount int, rout
 // EstimateMemory returns the bytes that nodes need once the lab has converged.
 func EstimateMemory(m *inventory.Inventory, nodes []*inventory.Node) (estimate int64) {
 	for _, node := range nodes {
+		if node.Lightweight {
+			estimate += lightweightBytes
+			continue
+		}
 		estimate += processBytes
 		if node.Role == identity.RoleRouter {
 			estimate += estimateRouterBytes(node.Signing, m.PrefixCount, node.SignedRouteEstimate, estimateRouteBytes(m))

@@ -32,6 +32,8 @@ type TopologyOptions struct {
 	Seed              uint64
 	PrefixCount       int
 	PreferSigned      string
+	// Scale, unless it is nil, multiplies the size of the continental preset.
+	Scale *float64
 }
 
 // InitOptions describes a lab to create. A zero value that is not required selects a default.
@@ -57,6 +59,8 @@ type InitOptions struct {
 	Ports PortRange
 	// Direct leaves BGP links without proxies, which rules out faults on them.
 	Direct bool
+	// Lightweight leaves out the legacy routers, and makes the nodes of all but two networks lightweight: see inventory.Node.
+	Lightweight bool
 }
 
 func (o *InitOptions) validateSettings() error {
@@ -87,6 +91,8 @@ func (o *TopologyOptions) LoadTopology(reporter *progress.Reporter) (*topology.T
 	case !slices.Contains([]string{"", router.PreferSignedBeforePathLength, router.PreferSignedAfterPathLength}, o.PreferSigned):
 		return nil, config.InputErrorf("--prefer-signed %q is invalid: expected %s or %s",
 			o.PreferSigned, router.PreferSignedBeforePathLength, router.PreferSignedAfterPathLength)
+	case o.Scale != nil:
+		return topology.GenerateScaled(o.Preset, *o.Scale, o.Seed, o.PrefixCount)
 	case o.Preset != "":
 		return topology.Generate(o.Preset, o.Seed, o.PrefixCount)
 	}

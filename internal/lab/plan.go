@@ -36,7 +36,8 @@ type plan struct {
 	connectRetry time.Duration
 
 	hosts             []string
-	signedRouteCounts map[string]int // by router name
+	isLightweight     map[uint32]bool // by ASN
+	signedRouteCounts map[string]int  // by router name
 	replicas          []*inventory.Node
 	backups           []*inventory.Node
 	// targets and peers hold what the configuration of each node lists.
@@ -53,8 +54,12 @@ type targetKey struct {
 type target struct{ name, address string }
 
 func newPlan(directory string, shape *topology.Topology, options InitOptions) (*plan, error) {
+	var isLightweight map[uint32]bool
+	if options.Lightweight {
+		isLightweight = reduceToControlPlane(shape)
+	}
 	p := &plan{
-		options: options, topology: shape, hosts: options.Hosts,
+		isLightweight: isLightweight, options: options, topology: shape, hosts: options.Hosts,
 		inventory: &inventory.Inventory{Directory: directory, Version: inventory.Version, Relationships: shape.Relationships},
 		ports:     newPortAllocator(cmp.Or(options.Ports, DefaultPorts)),
 		targets:   map[targetKey][]target{},
@@ -93,6 +98,7 @@ func (p *plan) addNode(hostIndex int, node *inventory.Node) *inventory.Node {
 		directory = fmt.Sprintf("router.%d", index) // The router's name is not a portable file name.
 	}
 	getFile := func(name string) string { return path.Join("nodes", directory, name) }
+	node.Lightweight = p.isLightweight[node.ASN]
 	node.ConfigFile = getFile("config.toml")
 	node.DataDirectory = getFile("data")
 	node.LogFile = getFile("daemon.log")
@@ -120,7 +126,7 @@ func (p *plan) connectNodes(source, destination *inventory.Node, kind inventory.
 		address = destination.ProtocolAddress
 	}
 	address = GetDialAddress(source.Host, address)
-	if source != destination && (kind != inventory.KindBGP || !p.options.Direct) {
+	if source != destination && !source.Lightweight && (kind != inventory.KindBGP || !p.options.Direct) {
 		connection := inventory.Connection{
 			Source: source.ID, Destination: destination.ID, Kind: kind, Target: address, SourceIP: getLoopbackIP(source.Host),
 		}

@@ -14,6 +14,9 @@ import (
 // checkReachability returns an error if a router of a converged lab lacks a prefix that it can reach.
 // It compares the counts in status and sends no request. If every router has a full table, it reads no file.
 func checkReachability(m *inventory.Inventory, status supervisor.Status) error {
+	if slices.ContainsFunc(m.Nodes, func(node *inventory.Node) bool { return node.Lightweight }) {
+		return nil // A lightweight router has no BGP.
+	}
 	if summary := summarizeStatus(m, status); summary.FullTableRouterCount == summary.RouterCount {
 		return nil
 	}

@@ -37,6 +37,8 @@ type UpOptions struct {
 	StallTimeout time.Duration
 	// KeepOnFailure leaves the processes running, detached, if the lab does not converge.
 	KeepOnFailure bool
+	// Prepare, if set, may change the files of the lab before any process starts.
+	Prepare func(*inventory.Inventory) error
 }
 
 // Instance is the processes that one call of Up started. They end with the calling process
@@ -54,6 +56,9 @@ type Instance struct {
 // converged. After an error, the supervisors that it started have exited with their nodes.
 func Up(ctx context.Context, m *inventory.Inventory, options UpOptions, reporter *progress.Reporter) (*Instance, error) {
 	nodes, err := SelectHostNodes(m, options.Host)
+	if err == nil && options.Prepare != nil {
+		err = options.Prepare(m)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -32,6 +33,8 @@ type InitOptions struct {
 	Successions []api.Succession
 	// Epoch defaults to 1. It must exceed any epoch that running caches and routers have seen.
 	Epoch uint64
+	// Ledger is empty, except for a benchmark's synthetic history.
+	Ledger ledger.State
 }
 
 // NewEpoch returns an epoch that exceeds every earlier one, even one of which no disk has a record.
@@ -40,7 +43,7 @@ func NewEpoch() uint64 { return uint64(time.Now().UnixMilli()) }
 // Init creates one empty repository in each of dataDirectories, none of which may hold a
 // repository. One directory is enough: blank replicas copy it at the first start.
 func Init(options InitOptions, dataDirectories ...string) error {
-	initial := &state{FormatVersion: maxFormatVersion, ReplicaNames: options.ReplicaNames}
+	initial := &state{FormatVersion: maxFormatVersion, ReplicaNames: options.ReplicaNames, Ledger: options.Ledger}
 	if err := cmp.Or(validateReplicaNames(options.ReplicaNames), initial.setInitialTrust(options)); err != nil {
 		return &config.InputError{Err: err}
 	}

@@ -28,6 +28,8 @@ type Node struct {
 	Packed bool `json:"packed,omitempty"`
 	// Standby marks a network's second CA, which starts after the first. Either can hold the lease later.
 	Standby bool `json:"standby,omitempty"`
+	// Lightweight marks a node that runs inside its supervisor, without proxies, and loads only the control plane.
+	Lightweight bool `json:"lightweight,omitempty"`
 	// SignedRouteEstimate is about how many signed routes a router receives, for the memory estimate.
 	SignedRouteEstimate int `json:"signed_route_estimate,omitempty"`
 	// APIAddress is the mutual TLS API. ProtocolAddress is the BGP or RTR listener.

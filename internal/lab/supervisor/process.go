@@ -34,6 +34,8 @@ type process struct {
 	exitReason string
 	isStopping bool
 	exited     chan struct{}
+	// cancel takes the role of pid while a lightweight node runs.
+	cancel context.CancelFunc
 }
 
 // command describes a process to start.
@@ -110,6 +112,29 @@ func (t *processTable) startProcess(id string, c command) error {
 	return nil
 }
 
+// startGoroutine is startProcess for a lightweight node. Every terminating signal stops it cleanly, and it cannot be paused.
+func (t *processTable) startGoroutine(id string, run func(context.Context) error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if existing := t.byID[id]; existing != nil && existing.cancel != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	child := &process{state: StateRunning, exited: make(chan struct{}), cancel: cancel}
+	t.byID[id] = child
+	go func() {
+		defer cancel()
+		err := run(ctx)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		child.cancel, child.state = nil, StateStopped
+		if ctx.Err() == nil {
+			child.state, child.exitReason = StateExited, fmt.Sprint(err)
+		}
+		close(child.exited)
+	}()
+}
+
 // NodeExecutableVariable names the environment variable that selects another release for the daemons.
 const NodeExecutableVariable = "PATHSEAL_NODE_EXECUTABLE"
 
@@ -174,6 +199,10 @@ func (t *processTable) sendSignal(id string, number syscall.Signal) <-chan struc
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	child := t.byID[id]
+	if child != nil && child.cancel != nil && number != syscall.SIGSTOP && number != syscall.SIGCONT {
+		child.cancel()
+		return child.exited
+	}
 	if child == nil || child.pid == 0 {
 		return nil
 	}

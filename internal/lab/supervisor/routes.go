@@ -110,7 +110,7 @@ func (s *supervisor) recordConvergence(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestConcurrency)
 	for _, node := range s.nodes {
-		if node.Role == identity.RoleRouter {
+		if node.Role == identity.RoleRouter && !node.Lightweight {
 			group.Go(func() error { return s.inventory.Post(ctx, node, api.PathRecordAll, nil, nil) })
 		}
 	}

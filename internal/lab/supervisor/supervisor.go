@@ -37,9 +37,12 @@ const (
 type Options struct {
 	// RegisterRoutes adds operations that need the files of the supervisor's own nodes.
 	RegisterRoutes func(mux *httpapi.Mux, m *inventory.Inventory, localNodes []*inventory.Node)
+	// RunLightweightNode runs a node with inventory.Node.Lightweight until ctx ends.
+	RunLightweightNode func(ctx context.Context, role identity.Role, configPath string) error
 }
 
 type supervisor struct {
+	options         Options
 	inventory       *inventory.Inventory
 	index           int
 	nodes           []*inventory.Node
@@ -77,14 +80,14 @@ func Run(ctx context.Context, directory string, index int, options Options) erro
 		return err
 	}
 
-	s := &supervisor{inventory: m, index: index, processes: newProcessTable()}
+	s := &supervisor{options: options, inventory: m, index: index, processes: newProcessTable()}
 	s.nodes = m.FilterNodes(func(node *inventory.Node) bool { return node.SupervisorIndex == index })
 	s.nodeMutexes = map[string]*sync.Mutex{}
 	for _, node := range s.nodes {
 		s.nodeMutexes[node.ID] = &sync.Mutex{}
 	}
 	s.hostRouterCount = len(m.FilterNodes(func(node *inventory.Node) bool {
-		return node.Host == settings.Host && node.Role == identity.RoleRouter
+		return node.Host == settings.Host && node.Role == identity.RoleRouter && !node.Lightweight
 	}))
 	ctx, s.shutDown = context.WithCancel(ctx)
 	defer s.shutDown()
@@ -137,6 +140,12 @@ func (s *supervisor) listConnections() []inventory.Connection {
 }
 
 func (s *supervisor) startNode(node *inventory.Node) error {
+	if node.Lightweight {
+		s.processes.startGoroutine(node.ID, func(ctx context.Context) error {
+			return s.options.RunLightweightNode(ctx, node.Role, s.inventory.ResolvePath(node.ConfigFile))
+		})
+		return nil
+	}
 	c := command{
 		arguments:   []string{os.Args[0], string(node.Role), "run", "--config", s.inventory.ResolvePath(node.ConfigFile)},
 		environment: os.Environ(),

@@ -1,10 +1,12 @@
 package topology
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
-	// coreIslandShare is the share of the signing routers that belong to the transit core's island.
-	coreIslandShare = 0.6
+	defaultCoreIslandShare = 0.6
 	// mixedNetworkProbability is the probability that half of a signing network's routers stay legacy.
 	mixedNetworkProbability = 0.2
 )
@@ -23,6 +25,11 @@ func (g *generator) drawIslands() bool {
 	remainingCount := g.signingRouterCount
 	hasMixedNetwork := false
 
+	isLegacy := make([]bool, len(g.routerCounts))
+	for network := g.tierSizes[0]; network < len(isLegacy) && g.legacyTransitShare > 0; network++ {
+		isLegacy[network] = len(g.customers[network]) > 0 && g.random.Float64() < g.legacyTransitShare
+	}
+
 	addNetwork := func(network int) {
 		count := g.routerCounts[network]
 		if network >= g.tierSizes[0] && g.random.Float64() < mixedNetworkProbability {
@@ -37,7 +44,8 @@ func (g *generator) drawIslands() bool {
 	drawCandidate := func(isEligible func(network int) bool) int {
 		isInEarlierIsland := func(network int) bool { return islands[network] != 0 && islands[network] != island }
 		return g.drawNetwork(func(network int) float64 {
-			if islands[network] != 0 || !isEligible(network) || slices.ContainsFunc(g.listNeighbours(network), isInEarlierIsland) {
+			if islands[network] != 0 || isLegacy[network] || !isEligible(network) ||
+				slices.ContainsFunc(g.listNeighbours(network), isInEarlierIsland) {
 				return 0
 			}
 			return float64(1 + len(g.customers[network]))
@@ -60,7 +68,7 @@ func (g *generator) drawIslands() bool {
 	for network := range g.tierSizes[0] {
 		addNetwork(network)
 	}
-	hasCoreCustomer := growIsland(int((1 - coreIslandShare) * float64(g.signingRouterCount)))
+	hasCoreCustomer := growIsland(int((1 - cmp.Or(g.coreIslandShare, defaultCoreIslandShare)) * float64(g.signingRouterCount)))
 	hasSecondIsland := false
 	for island++; remainingCount > 0; island++ {
 		network := drawCandidate(func(int) bool { return true })

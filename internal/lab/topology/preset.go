@@ -3,6 +3,7 @@ package topology
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -11,7 +12,11 @@ import (
 )
 
 const (
-	firstASN = 64500
+	firstASN        = 64500
+	firstLongASN    = 4_200_000_000
+	continentalName = "continental"
+	// The bounds of the continental preset's scale. At maxScale it has about MaxPrefixCount prefixes.
+	minScale, maxScale = 0.02, 2.5
 	// A generated graph is accepted if minTypicalPathShare of its routes have a typical length.
 	minTypicalPathShare = 0.55
 	maxAttemptCount     = 100_000
@@ -32,6 +37,10 @@ type preset struct {
 	// transitCustomerCount gives the first network of the second tier one router
 	// and exactly this many customers, all single-homed.
 	transitCustomerCount int
+	// coreIslandShare, unless it is 0, is the share of the signing routers that belong to the transit core's island.
+	coreIslandShare float64
+	// legacyTransitShare of the providers outside the core never sign. Otherwise a large core island would border on every network.
+	legacyTransitShare float64
 }
 
 func findPreset(name string) (preset, error) {
@@ -48,8 +57,31 @@ func findPreset(name string) (preset, error) {
 	case "norrland":
 		return preset{tierSizes: []int{6, 30, 110, 274}, routerCount: 1700, signingRouterCount: 595, prefixCount: 950_000, minPathLength: 4,
 			maxRoutersPerNetwork: 20, providerProbability: 0.3, peerProbability: 0.25, sessionProbability: 0.15}, nil
+	case continentalName:
+		return scaleContinental(1), nil
 	}
-	return preset{}, config.InputErrorf("preset %q is unknown: expected small, storm, regional or norrland", name)
+	return preset{}, config.InputErrorf("preset %q is unknown: expected small, storm, regional, norrland or continental", name)
+}
+
+// scaleContinental returns the continental preset with scale times its networks, routers and prefixes.
+// The upper tiers shrink more slowly than the whole, which keeps the path lengths.
+func scaleContinental(scale float64) preset {
+	multiply := func(count, exponent float64) int { return int(math.Round(count * math.Pow(scale, exponent))) }
+	core, transit, regional := multiply(10, 0.33), multiply(90, 0.66), multiply(500, 0.85)
+	return preset{
+		tierSizes:   []int{core, transit, regional, multiply(2500, 1) - core - transit - regional},
+		routerCount: multiply(6000, 1), signingRouterCount: multiply(3600, 1), prefixCount: multiply(1_500_000, 1), minPathLength: 4,
+		maxRoutersPerNetwork: 20, providerProbability: 0.3, peerProbability: 0.25, sessionProbability: 0.15,
+		coreIslandShare: 0.9, legacyTransitShare: 0.15,
+	}
+}
+
+// getASN returns the ASN of the network with the given index. Before the reserved 65535 it changes to the private 32-bit range.
+func getASN(network int) uint32 {
+	if firstASN+network < math.MaxUint16 {
+		return uint32(firstASN + network)
+	}
+	return firstLongASN + uint32(network)
 }
 
 // Generate returns the named preset. A prefixCount of 0 selects the preset's own.
@@ -59,6 +91,21 @@ func Generate(name string, seed uint64, prefixCount int) (*Topology, error) {
 	if err != nil {
 		return nil, err
 	}
+	return drawTopology(name, parameters, seed, prefixCount)
+}
+
+// GenerateScaled is Generate for a preset that can be scaled.
+func GenerateScaled(name string, scale float64, seed uint64, prefixCount int) (*Topology, error) {
+	if name != continentalName {
+		return nil, config.InputErrorf("--scale applies only to --preset %s", continentalName)
+	}
+	if isValid := scale >= minScale && scale <= maxScale; !isValid {
+		return nil, config.InputErrorf("--scale %g is invalid: expected %g to %g", scale, minScale, maxScale)
+	}
+	return drawTopology(name, scaleContinental(scale), seed, prefixCount)
+}
+
+func drawTopology(name string, parameters preset, seed uint64, prefixCount int) (*Topology, error) {
 	if prefixCount < 0 || prefixCount > MaxPrefixCount {
 		return nil, config.InputErrorf("prefix count %d is not between 1 and %d", prefixCount, MaxPrefixCount)
 	}
@@ -98,7 +145,7 @@ type generator struct {
 func (g *generator) relateNetworks(first, second int, isPeering bool) {
 	g.addRelationship(first, second, isPeering)
 	g.topology.Relationships = append(g.topology.Relationships,
-		inventory.Relationship{A: uint32(firstASN + first), B: uint32(firstASN + second), Peering: isPeering})
+		inventory.Relationship{A: getASN(first), B: getASN(second), Peering: isPeering})
 }
 
 // drawNetwork returns a network with probability proportional to getWeight, or -1.
@@ -118,7 +165,7 @@ func (g *generator) drawRelationships() {
 	var tiers []int
 	for tier, size := range g.tierSizes {
 		for range size {
-			g.topology.Networks = append(g.topology.Networks, Network{ASN: uint32(firstASN + len(tiers))})
+			g.topology.Networks = append(g.topology.Networks, Network{ASN: getASN(len(tiers))})
 			tiers = append(tiers, tier)
 		}
 	}
@@ -225,7 +272,7 @@ func (g *generator) drawRoutersAndLinks() {
 	for network, count := range g.routerCounts {
 		for index := range count {
 			router := Router{
-				Name: fmt.Sprintf("r%d", len(g.topology.Routers)+1), ASN: uint32(firstASN + network), Signing: index < g.signingCounts[network],
+				Name: fmt.Sprintf("r%d", len(g.topology.Routers)+1), ASN: getASN(network), Signing: index < g.signingCounts[network],
 			}
 			g.topology.Routers = append(g.topology.Routers, router)
 			names[router.ASN] = append(names[router.ASN], router.Name)

@@ -100,3 +100,31 @@ func TestStormHasOneTransitRouterWithFourSingleHomedCustomers(t *testing.T) {
 		}
 	}
 }
+
+func TestContinentalScalesItsCountsAndAvoidsReservedASNs(t *testing.T) {
+	for scale, expectedCounts := range map[float64][4]int{0.02: {50, 120, 72, 30_000}, 0.5: {1250, 3000, 1800, 750_000}} {
+		topology, err := GenerateScaled("continental", scale, 1, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		signingRouters := slices.DeleteFunc(slices.Clone(topology.Routers), func(router Router) bool { return !router.Signing })
+		actualCounts := [4]int{len(topology.Networks), len(topology.Routers), len(signingRouters), topology.CountPrefixes()}
+		if actualCounts != expectedCounts {
+			t.Errorf("scale %g: counts are %v, expected %v", scale, actualCounts, expectedCounts)
+		}
+		if slices.ContainsFunc(topology.Networks, func(network Network) bool { return network.ASN == math.MaxUint16 }) {
+			t.Errorf("scale %g: a network has the reserved ASN 65535", scale)
+		}
+	}
+}
+
+func TestInvalidScaleIsRefused(t *testing.T) {
+	for _, scale := range []float64{0, -1, 0.01, 3, math.NaN(), math.Inf(1)} {
+		if _, err := GenerateScaled("continental", scale, 1, 100); err == nil {
+			t.Errorf("scale %g was accepted", scale)
+		}
+	}
+	if _, err := GenerateScaled("small", 1, 1, 100); err == nil {
+		t.Error("the preset small accepted a scale")
+	}
+}

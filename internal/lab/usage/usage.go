@@ -19,6 +19,8 @@ type Process struct {
 	ThreadCount int     `json:"thread_count"`
 	// ReadBytes counts what the process has read from sockets and files.
 	ReadBytes uint64 `json:"read_bytes"`
+	// WrittenBytes counts what it has written to them.
+	WrittenBytes uint64 `json:"written_bytes"`
 }
 
 // ReadProcess returns the usage of process pid. CPUSeconds is user plus system time.
@@ -35,6 +37,7 @@ func ReadProcess(pid int) (Process, error) {
 	transfers, _ := process.IO() // Some kernels have no I/O accounting.
 	return Process{
 		RSSBytes: int64(stat.ResidentMemory()), CPUSeconds: cpuTime.Seconds(), ThreadCount: stat.NumThreads, ReadBytes: transfers.RChar,
+		WrittenBytes: transfers.WChar,
 	}, err
 }
 
@@ -44,6 +47,21 @@ func ReadCPUTime(pid int) (time.Duration, error) {
 	var cpuTime unix.Timespec
 	err := unix.ClockGettime(int32(^pid<<3|2), &cpuTime)
 	return time.Duration(cpuTime.Nano()), err
+}
+
+// CountSockets returns the number of sockets that process pid has open.
+func CountSockets(pid int) (socketCount int, err error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, err
+	}
+	targets, err := process.FileDescriptorTargets()
+	for _, target := range targets {
+		if strings.HasPrefix(target, "socket:") {
+			socketCount++
+		}
+	}
+	return socketCount, err
 }
 
 // HasActiveThread reports whether process pid has a thread that is neither stopped nor dead.

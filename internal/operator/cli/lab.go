@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -8,6 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/lab"
 	"pathseal.example/pathseal/internal/lab/ageing"
 	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/lab/lightweight"
 	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -93,7 +95,12 @@ func newLabInitCommand() *cobra.Command {
 
 func addTopologyFlags(command *cobra.Command, options *lab.TopologyOptions) {
 	flags := command.Flags()
-	flags.StringVar(&options.Preset, "preset", "", "generate the topology `NAME`: small, storm, regional or norrland")
+	flags.StringVar(&options.Preset, "preset", "", "generate the topology `NAME`: small, storm, regional, norrland or continental")
+	flags.Func("scale", "multiply the networks, routers and prefixes of the continental preset by `F`", func(text string) error {
+		scale, err := strconv.ParseFloat(text, 64)
+		options.Scale = &scale
+		return err
+	})
 	flags.StringVar(&options.TopologyDirectory, "topology", "", "read as-rel.txt, pfx2as.txt, routers.csv and links.csv from `INPUT_DIR`")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the preset")
 	flags.IntVar(&options.PrefixCount, "prefixes", 0, "number of prefixes (default: that of the preset)")
@@ -176,7 +183,9 @@ func newLabSuperviseCommand() *cobra.Command {
 	var index int
 	command := &cobra.Command{Use: "supervise DIR", Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return supervisor.Run(command.Context(), arguments[0], index, supervisor.Options{RegisterRoutes: registerSupervisorRoutes})
+			return supervisor.Run(command.Context(), arguments[0], index, supervisor.Options{
+				RegisterRoutes: registerSupervisorRoutes, RunLightweightNode: lightweight.NewHost().RunNode,
+			})
 		}}
 	command.Flags().IntVar(&index, "index", 0, "index of the supervisor in the inventory")
 	return command

@@ -34,7 +34,8 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().Bool("json", false, "print the result as JSON")
 	addSection(root, "Evaluation", newDemoCommand(), newLabCommand(), newPlanCommand(),
 		newGroupCommand("bench", "Measure performance", newBenchCryptoCommand(), newBenchIngestCommand(), newBenchStormCommand(),
-			newBenchPeersCommand(), newBenchCustomersCommand(), newBenchEmergencyCommand(), newBenchFailuresCommand()))
+			newBenchPeersCommand(), newBenchCustomersCommand(), newBenchEmergencyCommand(), newBenchFailuresCommand(),
+			newBenchControlCommand()))
 	addSection(root, "Operation", newRolloverCommand(), newKeyCommand(), newScheduleCommand(), newRouteCommand(),
 		newPeerCommand(), newViewCommand(), newHealthCommand(), newDashboardCommand())
 	addSection(root, "Daemons", newGroupCommand("router", "Run a BGP router", newRunCommand(router.Run)),

@@ -81,8 +81,8 @@ func RunEmergency(
 	result := &EmergencyResult{KeyCount: len(ranks), Tables: tables}
 	reporter.Printf("Emergency on the worst key, that of %s", ranks[0].Router)
 	err = measureCPU(ctx, m, &result.Worst, func(ctx context.Context) error {
-		return options.Profile.profileCall(ctx, m, listProfiledNodes(m, ranks), "worst", func() error {
-			return timeRollovers(ctx, m, ranks[:1], true, &result.Worst, nil)
+		return options.Profile.ProfileCall(ctx, m, listProfiledNodes(m, ranks), "worst", func() error {
+			return TimeRollovers(ctx, m, ranks[:1], true, &result.Worst, nil)
 		})
 	})
 	if err == nil && !options.WorstOnly {
@@ -102,7 +102,7 @@ func measureAllKeys(
 	others, minor := ranks[:len(ranks)-1], ranks[len(ranks)-1:]
 	reporter.Printf("Emergency on a minor key, that of %s", minor[0].Router)
 	err := measureCPU(ctx, m, &result.Minor, func(ctx context.Context) error {
-		return timeRollovers(ctx, m, minor, true, &result.Minor, nil)
+		return TimeRollovers(ctx, m, minor, true, &result.Minor, nil)
 	})
 	if err != nil {
 		return err
@@ -113,9 +113,9 @@ func measureAllKeys(
 	}
 	reporter.Printf("Rolling the %d other keys, with an emergency on %s meanwhile", len(others), minor[0].Router)
 	return measureCPU(ctx, m, &result.AllKeys, func(ctx context.Context) error {
-		return options.Profile.profileCall(ctx, m, listProfiledNodes(m, ranks), "all_keys", func() error {
-			return timeRollovers(ctx, m, others, false, &result.AllKeys, func() error {
-				return timeRollovers(ctx, m, minor, true, &result.Meanwhile, nil)
+		return options.Profile.ProfileCall(ctx, m, listProfiledNodes(m, ranks), "all_keys", func() error {
+			return TimeRollovers(ctx, m, others, false, &result.AllKeys, func() error {
+				return TimeRollovers(ctx, m, minor, true, &result.Meanwhile, nil)
 			})
 		})
 	})
@@ -149,8 +149,8 @@ func measureCPU(ctx context.Context, m *inventory.Inventory, result *Measurement
 	return after.CheckExits()
 }
 
-// timeRollovers rolls the keys of ranks at once. Unless it is nil, runMeanwhile starts when the CAs have accepted all requests.
-func timeRollovers(
+// TimeRollovers rolls the keys of ranks at once. Unless it is nil, runMeanwhile starts when the CAs have accepted all requests.
+func TimeRollovers(
 	ctx context.Context, m *inventory.Inventory, ranks []lab.KeyRank, isEmergency bool, result *Measurement, runMeanwhile func() error,
 ) error {
 	rollovers := make([]*keyRollover, len(ranks))

@@ -30,20 +30,33 @@ func runForEach[T any](items []T, run func(index int, item T) error) error {
 	return group.Wait()
 }
 
-// profileCall calls run, and meanwhile writes the profiles of nodes to a subdirectory of o.Directory.
-func (o ProfileOptions) profileCall(
+// ProfileCall calls run, and meanwhile writes the profiles of nodes to a subdirectory of o.Directory.
+func (o ProfileOptions) ProfileCall(
 	ctx context.Context, m *inventory.Inventory, nodes []*inventory.Node, subdirectory string, run func() error,
 ) error {
-	if o.Directory != "" {
-		o.Directory = filepath.Join(o.Directory, subdirectory)
-	}
 	var group errgroup.Group
-	group.Go(func() error { return o.writeProfiles(ctx, m, nodes) })
+	group.Go(func() error { return o.enterSubdirectory(subdirectory).writeProfiles(ctx, m, nodes) })
 	return errors.Join(run(), group.Wait())
 }
 
 // writeProfiles returns after o.Seconds.
 func (o ProfileOptions) writeProfiles(ctx context.Context, m *inventory.Inventory, nodes []*inventory.Node) error {
+	return o.fetchProfiles(ctx, m, nodes, fmt.Sprint("profile?seconds=", o.Seconds))
+}
+
+// WriteHeapProfiles writes the heap profiles of nodes to the subdirectory "heap" of o.Directory.
+func (o ProfileOptions) WriteHeapProfiles(ctx context.Context, m *inventory.Inventory, nodes []*inventory.Node) error {
+	return o.enterSubdirectory("heap").fetchProfiles(ctx, m, nodes, "heap?gc=1")
+}
+
+func (o ProfileOptions) enterSubdirectory(name string) ProfileOptions {
+	if o.Directory != "" {
+		o.Directory = filepath.Join(o.Directory, name)
+	}
+	return o
+}
+
+func (o ProfileOptions) fetchProfiles(ctx context.Context, m *inventory.Inventory, nodes []*inventory.Node, query string) error {
 	if o.Directory == "" {
 		return nil
 	}
@@ -55,9 +68,9 @@ func (o ProfileOptions) writeProfiles(ctx context.Context, m *inventory.Inventor
 		if err != nil {
 			return err
 		}
-		body, err := client.Stream(ctx, http.MethodGet, fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", node.APIAddress, o.Seconds), nil)
+		body, err := client.Stream(ctx, http.MethodGet, node.APIAddress+"/debug/pprof/"+query, nil)
 		if err != nil {
-			return fmt.Errorf("CPU profile of %s: %w", node.ID, err)
+			return fmt.Errorf("profile of %s: %w", node.ID, err)
 		}
 		profile, err := io.ReadAll(body)
 		path := filepath.Join(o.Directory, filepath.Base(filepath.Dir(node.ConfigFile))+".pprof")
