@@ -3,7 +3,6 @@
 package blackbox
 
 import (
-	"encoding/json"
 	"net"
 	"net/netip"
 	"regexp"
@@ -141,10 +140,19 @@ func (l *caseLab) rollAfterDryRun(routerName, flags string) {
 
 // expectHeldStage checks that within four cycles a silent router holds the stage gate of a rollover of the router.
 func (l *caseLab) expectHeldStage(routerName string) {
-	var output json.RawMessage
+	type holdout struct{ Cause string }
+	type progress struct {
+		Phase    string
+		Holdouts []holdout
+	}
+	var current progress
 	holds := waitUntil(4*l.Cycle, func() bool {
-		return l.runCommand(&output, "rollover status %s", routerName) == nil && strings.Contains(string(output), `"stage"`) &&
-			strings.Contains(string(output), `"silent"`)
+		var statuses []struct{ Current progress }
+		if l.runCommand(&statuses, "rollover status %s", routerName) != nil || len(statuses) == 0 {
+			return false
+		}
+		current = statuses[0].Current
+		return current.Phase == "stage" && slices.Contains(current.Holdouts, holdout{"silent"})
 	})
-	l.recordOutcome("the stage gate waits for a cut-off router", holds, "got %s, expected a silent holdout", output)
+	l.recordOutcome("the stage gate waits for a cut-off router", holds, "got %+v, expected a silent holdout", current)
 }
