@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -18,9 +21,14 @@ func TestRouterSignsOnlyWithKeyInItsView(t *testing.T) {
 	upstream, signed, _ := h.startFabric()
 	newKey := newTestKey(t, routerASN)
 	h.lostKeys = []*testKey{newKey}
-	h.deliverKey(newKey)
 	upstream.announceRoutes(0, 10, h.upstreamKey)
 	signed.waitForRoutes(10, h.key)
+	deliveredAt := time.Now()
+	h.deliverKey(newKey)
+	// After the refresh timeout, which a busy machine can reach here, the router stops signing with the predecessor.
+	if ski := h.getStatus().SigningSKI; !ski.IsZero() || time.Since(deliveredAt) < model.Cycle(time.Minute).RefreshTimeout() {
+		require.Equal(t, h.key.ski, ski)
+	}
 	h.publishKeys(h.upstreamKey, h.key, newKey)
 	signed.waitForRoutes(10, newKey)
 	h.publishKeys(h.upstreamKey, h.key)

@@ -49,6 +49,6 @@ type StalledPeer struct {
 
 // ComputeReporterID returns the number by which a router names itself to its BGP peers, from its TLS identity.
 func ComputeReporterID(asn uint32, name string) uint64 {
-	digest := sha256.Sum256(append(binary.BigEndian.AppendUint32(nil, asn), name...))
+	digest := sha256.Sum256(append(binary.BigEndian.AppendUint32(make([]byte, 0, 64), asn), name...))
 	return binary.BigEndian.Uint64(digest[:])
 }
