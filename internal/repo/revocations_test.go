@@ -3,6 +3,7 @@ package repo
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -128,7 +129,11 @@ func TestRevocationNeedsOnlyAMajorityOfDisks(t *testing.T) {
 	c.killReplicas(2)
 	c.startReplicas(2)
 	reader, holder := c.newRecordReader()
-	c.readRecords(reader, 2)
+	testutil.WaitUntil(t, testTimeout, "the replica refuses the read, because no other signs its records", func() bool {
+		_, err := reader.ReadChanges(t.Context(), c.getAddress(2), 0)
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "no other replica is running")
+	})
 	require.Empty(t, holder.GetLog().Set, "one replica's signature")
 	c.startReplicas(3) // It lacks the record, and verifies the operator's signature in it.
 	testutil.WaitUntil(t, testTimeout, "the cache has the record that it has skipped", func() bool {

@@ -70,7 +70,12 @@ func (s *Server) serveBatch(request *http.Request) (revocation.Batch, error) {
 		}
 		return result.batch
 	}))
-	return getBatch.(func() revocation.Batch)(), nil
+	batch := getBatch.(func() revocation.Batch)()
+	if len(batch.Signatures) == 0 {
+		// Peers of an earlier release complete a quorum but sign nothing, so a cache would have a fresh view without the records.
+		return batch, httpapi.Errorf(http.StatusServiceUnavailable, "no other replica is running that can sign revocation records")
+	}
+	return batch, nil
 }
 
 // copyForBatch omits the proof, which the signatures replace.
