@@ -211,7 +211,7 @@ func (s *selector) allowsStandard(candidate *source, now time.Duration) bool {
 	case s.view.Attested:
 		return update.ReadAt >= s.view.ReadAt+s.cycle.FreshnessLimit()
 	default:
-		return now-update.ReadAt < time.Duration(s.cycle) || update.ReadAt > s.view.ReadAt
+		return now-update.ReadAt < time.Duration(s.cycle) || update.ReadAt > s.view.ReadAt || candidate == s.selected
 	}
 }
 

@@ -105,7 +105,7 @@ func (s *clientSession) queryCache() (*Update, error) {
 	}
 	result.sessionID = response.getField()
 	result.Version = s.version
-	return s.receiveTransfer(&transfer{result: result})
+	return s.receiveTransfer(&transfer{result: result, base: base})
 }
 
 func (s *clientSession) receiveTransfer(pending *transfer) (*Update, error) {

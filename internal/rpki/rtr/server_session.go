@@ -25,6 +25,8 @@ const (
 	// expireSeconds is the largest Expire Interval that RFC 8210 allows, so that a standard router
 	// keeps routing through a repository outage for as long as it can.
 	expireSeconds = 172800
+	// minExpireSeconds is the smallest one.
+	minExpireSeconds = 600
 )
 
 // serverSession is the cache's side of one connection.
@@ -58,12 +60,37 @@ func (s *serverSession) getSessionID() uint16 {
 }
 
 // getSnapshot returns the data that the session may serve, or nil. A standard router takes
-// End of Data as proof of freshness, so it gets no stale data.
+// End of Data as proof of freshness, so it gets no stale data, except from findStaleRevocation.
 func (s *serverSession) getSnapshot() *snapshot {
 	if current := s.server.current.Load(); current != nil && (s.extended || !current.IsStale(clock.Now(), s.server.options.Cycle)) {
 		return current
 	}
 	return nil
+}
+
+// findStaleRevocation returns the stale data if it answers query with the withdrawal of a revoked key, and otherwise nil.
+func (s *serverSession) findStaleRevocation(query pdu) *snapshot {
+	current := s.server.current.Load()
+	if current == nil || current.Revocations == nil || s.version == 0 || query.getType() != typeSerialQuery ||
+		query.getField() != s.getSessionID() {
+		return nil
+	}
+	changes, _ := current.computeDelta(query.getSerial(), false)
+	if !slices.ContainsFunc(changes.keys, func(change keyChange) bool {
+		return change.Withdraw && current.Revocations.FindRecord(change.Item.KeyID) != nil
+	}) {
+		return nil
+	}
+	return current
+}
+
+// computeExpireSeconds returns the Expire Interval of a response. That of stale data excludes its age, and so extends no router's use of it.
+func (s *serverSession) computeExpireSeconds(current *snapshot) uint32 {
+	now := clock.Now()
+	if s.extended || !current.IsStale(now, s.server.options.Cycle) {
+		return expireSeconds
+	}
+	return uint32(max(expireSeconds-1-(now-current.ReadAt)/time.Second, minExpireSeconds))
 }
 
 func (s *serverSession) handleRequests() error {
@@ -146,6 +173,9 @@ func (s *serverSession) answerQuery(query pdu) error {
 		return err
 	}
 	if current == nil {
+		current = s.findStaleRevocation(query)
+	}
+	if current == nil {
 		s.sentSnapshot = nil
 		return s.sendErrorReport(s.version, newError(CodeNoDataAvailable, "the cache has no fresh validated repository read"))
 	}
@@ -208,7 +238,7 @@ func (s *serverSession) sendResponse(current *snapshot, changes responseChanges)
 			return err
 		}
 		pollSeconds := uint32(min(max(model.Cycle(s.server.options.Cycle).PollInterval(), time.Second), 2*time.Hour) / time.Second)
-		output.addPDU(typeEndOfData, s.getSessionID(), current.serial, pollSeconds, pollSeconds, expireSeconds)
+		output.addPDU(typeEndOfData, s.getSessionID(), current.serial, pollSeconds, pollSeconds, s.computeExpireSeconds(current))
 		s.hasServedKeys.Store(true)
 	}
 	s.sentSnapshot, s.announcedID = current, true

@@ -21,6 +21,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/node/identity/identitytest"
+	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -63,6 +64,30 @@ func TestStandardSessionGetsNoStaleData(t *testing.T) {
 	router.expectError(CodeNoDataAvailable)
 	server.Publish(createData(1))
 	router.expectPDUs(typeSerialNotify)
+}
+
+func TestStaleServerSendsARevocationOnceWithoutExtendingTheExpiry(t *testing.T) {
+	server, address := startServer(t, ServerOptions{SessionID: 7})
+	data := createData(1, 2, 3)
+	data.ReadAt -= 2 * server.options.Cycle
+	server.Publish(data)
+	router := dialServer(t, address, 1, nil)
+	data.Keys = data.Keys[:2]
+	data.Revocations = &revocation.Log{}
+	server.Publish(data)
+	router.addPDU(typeSerialQuery, 7, 0)
+	router.expectError(CodeNoDataAvailable)
+
+	records, _ := revocation.Set{}.AddRecords([]*revocation.Record{{KeyID: data.Keys[1].KeyID}})
+	data.Keys, data.Revocations = data.Keys[:1], &revocation.Log{Set: records}
+	server.Publish(data)
+	router.addPDU(typeSerialQuery, 7, 1)
+	expireInterval := time.Duration(router.expectPDUs(typeCacheResponse, typeRouterKey, typeEndOfData)[2].getUint32(20)) * time.Second
+	if limit := expireSeconds*time.Second - 2*server.options.Cycle; expireInterval > limit {
+		t.Errorf("Expire Interval is %s, expected at most %s", expireInterval, limit)
+	}
+	router.addPDU(typeSerialQuery, 7, 2)
+	router.expectError(CodeNoDataAvailable)
 }
 
 func TestForeignSessionOrUnknownSerialGetsNoDelta(t *testing.T) {

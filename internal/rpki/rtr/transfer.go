@@ -2,6 +2,7 @@ package rtr
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
@@ -34,7 +35,9 @@ func (u *Update) GetSessionID() uint16 { return u.sessionID }
 // the previous Update is unaffected by it.
 type transfer struct {
 	// result starts as the base to which the changes apply, with ReadAt set to the time of the query.
-	result      Update
+	result Update
+	// base is the session's previous result, if there is one.
+	base        *Update
 	keys        []keyChange
 	roas        roa.Delta
 	retiredKeys []retiredKeyChange
@@ -113,6 +116,11 @@ func (t *transfer) applyChanges(endOfData pdu) (err error) {
 	result.RetiredKeys, err = sortedset.Apply(result.RetiredKeys, t.retiredKeys, compareRetiredKeys)
 	if err != nil {
 		return convertApplyError(err)
+	}
+	// A stale cache passes a revocation on with a shortened Expire Interval. That does not renew the data.
+	if base := t.base; base != nil && result.ExpireInterval < base.ExpireInterval &&
+		slices.ContainsFunc(t.keys, func(change keyChange) bool { return change.Withdraw }) {
+		result.ReadAt, result.ExpireInterval = base.ReadAt, base.ExpireInterval
 	}
 	t.keys = nil
 	t.roas = roa.Delta{}
