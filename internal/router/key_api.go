@@ -12,15 +12,26 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/signer"
+	"pathseal.example/pathseal/internal/router/view"
 )
 
 func (r *router) registerKeyAPI() {
 	mux := r.daemon.Mux
 	authorities := httpapi.AllowSameNetwork(identity.RoleCA)
-	handleGet(r, api.PathSigningKey, r.signing.signer.GetStatus)
+	handleGet(r, api.PathSigningKey, r.getSigningKeyStatus)
 	httpapi.HandleJSON(mux, "POST "+api.PathSigningKey, authorities, r.activateKey)
 	httpapi.HandleJSON(mux, "POST "+api.PathSigningKeyStop, authorities, r.stopKeys)
 	httpapi.HandleQuery(mux, "GET "+api.PathKeyUsage, httpapi.AllowRead, r.getKeyUsage)
+}
+
+// getSigningKeyStatus lists a delivered key as suspected if it is revoked, so that its CA repeats a revocation
+// that the repository has lost.
+func (r *router) getSigningKeyStatus() api.SigningKeyStatus {
+	ski := r.signing.signer.GetStatus().DeliveredSKI
+	if r.viewClient.HasSettledRevocation(model.KeyID{ASN: r.config.ASN, SKI: ski}, view.ReadClocks()) {
+		r.signing.signer.RecordSuspectedKeys([]model.SKI{ski})
+	}
+	return r.signing.signer.GetStatus()
 }
 
 // checkKeyRequest verifies a lease. The signer decides whether it is recent enough.

@@ -8,6 +8,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -109,4 +110,22 @@ func (s *selector) listRetiredKeys(hasSameRecords bool) []rtr.RetiredKey {
 	hasRecord := func(key rtr.RetiredKey) bool { return s.records.all.FindRecord(key.KeyID) != nil }
 	stated := slices.DeleteFunc(slices.Clone(s.adopted.RetiredKeys), hasRecord)
 	return sortedset.Union(s.recordedRetiredKeys, stated, func(x, y rtr.RetiredKey) int { return x.Compare(y.KeyID) })
+}
+
+// HasSettledRevocation reports whether two caches have supplied a record of an emergency on the key, and the view was read
+// from the repository at least a cycle after it. The key's CA then knows of the revocation, unless the repository has lost it.
+func (c *Client) HasSettledRevocation(id model.KeyID, now Instant) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	current, cacheCount := c.selector.view, 0
+	if current == nil || !current.Attested {
+		return false
+	}
+	latestTime := now.Wall.Add(current.ReadAt - now.Boot - time.Duration(c.selector.cycle))
+	for _, supplied := range c.selector.records.byCache {
+		if record := supplied.FindRecord(id); record != nil && !record.IsRetired() && record.RevokedAt.Before(latestTime) {
+			cacheCount++
+		}
+	}
+	return cacheCount >= 2
 }
