@@ -31,3 +31,7 @@ and any of them may remove the attribute. A usable fix needs an assigned type co
 **Why no fix exists there.** Take two histories that differ only in whether the key is revoked after the cut. No standard message carries a revocation to the cut-off
 router, so it sends the same UPDATEs in both, and the legacy hop removes their keys. The reachable router therefore uses the routes in both histories or in neither:
 the first breaks P4 in one, and the second P5 in the other.
+
+**The limit of that argument.** It needs a hop that removes the keys. RFC 4271 has a router pass on an unknown optional transitive attribute, so
+[path keys](path-keys.md) in such an attribute would cross most legacy routers, as the attempt showed. The argument covers a router that filters attributes, which its operator may do.
+For the others a fix exists, and is not built: it needs an assigned type code, and makes every re-sign at a stale router a route change outside the federation.

@@ -35,3 +35,5 @@ So `random-paths` still fails, because its model expects such a key to return. I
 
 **With the relay,** a router that also names a federation cache gets the attested read that restores the key through any Pathseal peer. A peer's list of missing keys
 cannot replace that: a key's absence from it would let one neighbour undo a revocation.
+
+The argument assumes that standard caches are the router's only source of keys. Its CA could confirm a key from the repository, but would then be a Pathseal cache with a second protocol.

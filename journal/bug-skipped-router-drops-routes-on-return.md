@@ -22,3 +22,5 @@ The expected-failure test is [its script](../knownissues/scripts/skipped-router-
 **Why no fix exists there.** No message of such a router reaches the federation, so the CA cannot tell it from a dead one and must revoke in the end. Its peer's re-sign
 can come later than any such bound. If the router returns in between, over two cycles after the revocation, it is reachable and holds only routes under the revoked key:
 P4 forbids using them, and P2 dropping them. Taking them unsigned beforehand changes nothing, since they still depend on that key.
+
+The argument covers a return after two cycles. From 1.5 to 2 cycles the loss is the price of the time that P4 needs for the withdrawal to spread.

@@ -25,3 +25,6 @@ delay leaves routes under the key, and if it never does, no key rotates. The rou
 **Narrowed by the relay.** A Pathseal router that names the federation's caches reports through any Pathseal peer, even if it can reach only a standard cache itself.
 A Pathseal peer's own routes under the key hold the drain, and that peer sends retired routes unsigned to such a router. What is left needs both:
 no Pathseal cache in the router's configuration, and a slow peer of another vendor. The argument above covers that case.
+
+**The limit of that argument.** It holds for another vendor's router, and for a Pathseal router that its CA cannot reach during the drain. The script's router is reachable, so reports
+through its CA would fix that run. They are not built, since naming a federation cache gives the same with the existing protocol.

@@ -101,6 +101,8 @@ func (p *plan) buildRouterConfig(node *inventory.Node, common daemon.Common) *ro
 		Transitions:   router.TransitionsConfig{File: config.Path(path.Base(node.TransitionLog)), SampleOneIn: uint32(m.SampleOneIn)},
 		Peers:         p.peers[node],
 	}
+	// The lab compresses the cycle, but not the time that a starved process needs to send a KEEPALIVE.
+	settings.AllowLongTimers = node.Signing && m.Cycle.Duration() < model.MinCappedCycle
 	if node.Packed {
 		settings.SignatureFormat, settings.MaxSetSize = model.FormatPacked, m.MaxSetSize
 	}

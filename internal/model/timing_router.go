@@ -29,9 +29,13 @@ func (c Cycle) DefaultRestartTime() time.Duration {
 	return min(max((c.FreshnessLimit()-c.DefaultHoldTime())*2/3, time.Second), 2*time.Minute).Truncate(time.Second)
 }
 
+// MinCappedCycle is the shortest cycle for which MaxHoldTime and MaxRestartTime suffice.
+const MinCappedCycle = 3 * time.Minute
+
 // MaxHoldTime bounds the hold time of a signing router. Its legacy peers depend on it to withdraw
 // revoked routes, and keep its routes for the hold time plus 1.5 restart times after it fails.
-// From a cycle of 135 s, MaxHoldTime and MaxRestartTime keep that sum within FreshnessLimit.
+// From MinCappedCycle, MaxHoldTime and MaxRestartTime keep that sum within FreshnessLimit.
+// With a shorter cycle, the router refuses timers that exceed it.
 func (c Cycle) MaxHoldTime() time.Duration {
 	return max(time.Duration(c), 90*time.Second).Truncate(time.Second)
 }

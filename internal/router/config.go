@@ -53,6 +53,10 @@ type Config struct {
 	SendHoldTime config.Duration  `toml:"send_hold_time,omitempty"`
 	RestartTime  config.Duration  `toml:"restart_time,omitempty"`
 	ConnectRetry config.Duration  `toml:"connect_retry,omitempty"`
+	// AllowLongTimers accepts timers with which legacy peers keep a failed router's revoked routes beyond two cycles. It is for labs,
+	// whose cycles of seconds would otherwise need hold times that a busy machine misses.
+	// See journal/bug-legacy-router-keeps-revoked-route.md.
+	AllowLongTimers bool `toml:"allow_long_timers,omitempty"`
 	// ViewWait is how long the router waits for a fresh view and its signing key before it starts BGP.
 	ViewWait config.Duration `toml:"view_wait,omitempty"`
 	// KernelTable is the number of the kernel routing table that gets the selected routes. Zero means none.
@@ -149,9 +153,16 @@ func (c *Config) validateTimers() error {
 	if restartTime < time.Second || restartTime > 4095*time.Second {
 		return fmt.Errorf("restart_time %s is invalid: expected 1s to 4095s", restartTime)
 	}
-	if cycle := model.Cycle(c.Cycle); c.BGPsec {
-		c.capTimer("hold_time", c.HoldTime, cycle.MaxHoldTime())
-		c.capTimer("restart_time", &c.RestartTime, cycle.MaxRestartTime())
+	if !c.BGPsec {
+		return nil
+	}
+	cycle := model.Cycle(c.Cycle)
+	c.capTimer("hold_time", c.HoldTime, cycle.MaxHoldTime())
+	c.capTimer("restart_time", &c.RestartTime, cycle.MaxRestartTime())
+	if retention := c.HoldTime.Duration() + c.RestartTime.Duration()*3/2; retention > cycle.FreshnessLimit() && !c.AllowLongTimers {
+		return fmt.Errorf("hold_time %s and restart_time %s let a legacy peer keep revoked routes for %s: "+
+			"expected hold_time plus 1.5 times restart_time to be at most two cycles (%s), or in a lab allow_long_timers = true",
+			c.HoldTime, c.RestartTime, retention, cycle.FreshnessLimit())
 	}
 	return nil
 }

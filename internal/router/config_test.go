@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/config"
 )
 
@@ -65,6 +66,24 @@ func TestDefaultTimersOfASigningRouterEndARetentionWithinTwoCycles(t *testing.T)
 		if cycle >= 135*time.Second {
 			assert.Equal(t, []time.Duration{90 * time.Second, 2 * time.Minute}, timers)
 		}
+	}
+}
+
+func TestSigningRouterAcceptsNoTimersThatRetainRoutesBeyondTwoCycles(t *testing.T) {
+	const signing = "bgpsec = true\ncache = [{ address = '127.0.0.1:1', transport = 'tcp' }]\n"
+	for _, timers := range []string{
+		"cycle = '5s'\nhold_time = '20s'", "cycle = '5s'\nrestart_time = '4s'", "cycle = '179s'\nhold_time = '0s'\nrestart_time = '1h'",
+		"cycle = '2s'",
+	} {
+		_, err := loadTestConfig(t, signing+timers)
+		require.ErrorContains(t, err, "at most two cycles", timers)
+		for _, accepted := range []string{timers, signing + "allow_long_timers = true\n" + timers} {
+			_, err = loadTestConfig(t, accepted)
+			require.NoError(t, err, accepted)
+		}
+	}
+	for cycle := model.MinCappedCycle; cycle < 20*time.Minute; cycle += time.Second {
+		assert.LessOrEqual(t, model.Cycle(cycle).MaxHoldTime()+model.Cycle(cycle).MaxRestartTime()*3/2, 2*cycle)
 	}
 }
 

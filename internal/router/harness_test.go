@@ -140,7 +140,7 @@ func newAdditionalHarness(t *testing.T, cycle time.Duration) *harness {
 		},
 		ASN: routerASN, RouterID: netip.MustParseAddr("192.0.2.1"), Listen: host + ":11790", BGPsec: true,
 		Caches: []view.CacheConfig{{Address: h.cache.Address}}, ViewWait: config.Duration(time.Hour),
-		HoldTime: new(config.Duration(90 * time.Second)), RestartTime: config.Duration(2 * time.Minute),
+		HoldTime: new(config.Duration(90 * time.Second)), RestartTime: config.Duration(2 * time.Minute), AllowLongTimers: true,
 	}
 	for _, peer := range []SessionConfig{{Name: "upstream", ASN: upstreamASN}, {Name: "signed", ASN: signedASN},
 		{Name: "legacy", ASN: legacyASN}} {

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -112,11 +113,26 @@ func (f *fabric) stopNode(node *inventory.Node) (start func()) {
 	f.t.Logf("%s: stopped %s", f.stoppedAt.Format(time.StampMilli), node.ID)
 	testutil.WaitUntil(f.t, cycle, node.ID+" has exited", func() bool { return syscall.Kill(pid, 0) != nil })
 	return func() {
+		f.adaptConfig(node)
 		require.NoError(f.t, f.supervisor.StartNodes(f.t.Context(), node))
 		record.Phase = inventory.FaultEnd
 		require.NoError(f.t, f.AppendFault(record))
 		f.requireExecutable(node, f.ResolvePath(executableLink))
 	}
+}
+
+// adaptConfig is the upgrade step for a lab's timers, or its reverse if the previous release is selected.
+func (f *fabric) adaptConfig(node *inventory.Node) {
+	if node.Role != identity.RoleRouter {
+		return
+	}
+	const setting = "allow_long_timers = true\n"
+	path := f.ResolvePath(node.ConfigFile)
+	text := strings.Replace(string(testutil.Must(os.ReadFile(path))), setting, "", 1)
+	if testutil.Must(os.Readlink(f.ResolvePath(executableLink))) != f.previousBinary {
+		text = setting + text
+	}
+	require.NoError(f.t, os.WriteFile(path, []byte(text), 0o640))
 }
 
 // waitUntilIdle waits for convergence, apart from expectedConditions, and returns the key state by router.

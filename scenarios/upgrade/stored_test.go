@@ -52,6 +52,9 @@ func checkStoredFiles(f *fabric) {
 	checkState(func() {
 		require.NoError(t, f.supervisor.KillNodes(t.Context(), f.Nodes...))
 		require.NoError(t, f.supervisor.BackUpData(t.Context(), "release", replicas[0]))
+		for _, node := range f.Nodes {
+			f.adaptConfig(node)
+		}
 		require.NoError(t, f.supervisor.StartNodes(t.Context(), f.Nodes...))
 	})
 	for _, node := range f.Nodes {

@@ -84,7 +84,7 @@ func (s *serverSession) findStaleRevocation(query pdu) *snapshot {
 	return current
 }
 
-// computeExpireSeconds returns the Expire Interval of a response. That of stale data excludes its age, and so extends no router's use of it.
+// computeExpireSeconds returns the Expire Interval of a response. That of stale data excludes its age, so no router uses it longer.
 func (s *serverSession) computeExpireSeconds(current *snapshot) uint32 {
 	now := clock.Now()
 	if s.extended || !current.IsStale(now, s.server.options.Cycle) {
