@@ -56,6 +56,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [gate-evidence](gate-evidence.md) | Count only usable routes, with barriers per session | Four causes no longer hold a gate for nothing |
 | [bounded-gates](bounded-gates.md) | Deadlines for the stage gate, the purge and emergencies | Another member's stopped router cannot hold an emergency |
 | [island-gates](island-gates.md) | Gates cover the signer's island; reports carry a watermark | A router elsewhere delays nothing; the model's counterexamples |
+| [federation-emergency](federation-emergency.md) | One ledger entry orders every earlier key replaced; caches stop the routers of stopped CAs through the key's expiry | No step costs members × keys, and no CA keeps state about it |
 | [gates-and-fallback](gates-and-fallback.md) | Gates wait where the fallback cannot help; count probes for the dry run | `complete` means that no route depends on the key |
 | [control-path-at-scale](control-path-at-scale.md) | Indexed answers, pipelined Raft, and fewer views while many keys roll | 1,700 keys at once on fresh tables: 156 s to 63 s |
 | [control-path-delays](control-path-delays.md) | Emergencies skip the batching pauses; less work per change | Emergencies in a row: 1.0 s to 0.2-0.4 s each |

@@ -17,6 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/cache"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -51,11 +52,11 @@ func (r *externalRouter) reloadCA(settings ca.RouterConfig) {
 }
 
 // startExternalRouter gives r4 a key file and a standard RTR cache, and enrols its first key by hand.
-func startExternalRouter(t *testing.T) *externalRouter {
+func startExternalRouter(t *testing.T, initArguments ...string) *externalRouter {
 	if _, err := exec.LookPath("openssl"); err != nil {
 		t.Skip("requires openssl")
 	}
-	r := &externalRouter{memberLab: startMemberLab(t, 3*time.Second), directory: t.TempDir()}
+	r := &externalRouter{memberLab: startMemberLab(t, 3*time.Second, initArguments...), directory: t.TempDir()}
 	r.settings = ca.RouterConfig{
 		Name: "r4", External: true,
 		RequestCommand: r.writeScript("request",
@@ -70,6 +71,7 @@ func startExternalRouter(t *testing.T) *externalRouter {
 	require.NoError(t, os.Rename(filepath.Join(r.directory, "next.pem"), keyPath))
 	cacheNode := r.FindNode("cache:64502")
 	address := r.allocateAddress()
+	defer r.recordFault(inventory.FaultRecord{Type: inventory.FaultTypeSetup})()
 	r.killNode(r.router)
 	r.killNode(cacheNode)
 	editSettings(r.testLab, cacheNode, func(settings *cache.Config) { settings.TCPListen = address })

@@ -20,11 +20,11 @@ type memberLab struct {
 	ca, router *inventory.Node
 }
 
-func startMemberLab(t *testing.T, cycle time.Duration) *memberLab {
+func startMemberLab(t *testing.T, cycle time.Duration, initArguments ...string) *memberLab {
 	t.Helper()
 	t.Parallel()
 	skipIfShort(t)
-	lab := labtest.Start(t, "--topology", "topology", "--cycle", cycle.String())
+	lab := labtest.Start(t, append(initArguments, "--topology", "topology", "--cycle", cycle.String())...)
 	return &memberLab{newTestLab(t, lab), lab.FindNode("ca:64502"), lab.FindNode("router:r4")}
 }
 

@@ -56,6 +56,7 @@ type publisher struct {
 	result         *rpki.Result
 	// endedManifests holds the highest values of any ledger.Notices.EndedManifests.
 	endedManifests map[uint32]*big.Int
+	stopExpiries   stopExpiries
 	// published is closed and replaced after each publication.
 	published chan struct{}
 }
@@ -135,8 +136,9 @@ func (p *publisher) validateAndPublish(update *rrdp.Update, now time.Time) {
 	} else if data.ROAs == nil {
 		return // Nothing has been published, so the answer remains No Data Available.
 	}
-	if p.result.KeysChanged || data.ROAs == nil {
-		data.Keys = convertKeys(p.result.RouterKeys)
+	hasNewStops := update != nil && p.stopExpiries.updateExpiries(update.Notices.SigningStops, model.Cycle(p.cycle), now)
+	if p.result.KeysChanged || hasNewStops || data.ROAs == nil {
+		data.Keys = p.stopExpiries.shortenKeys(convertKeys(p.result.RouterKeys))
 		data.Revocations = nil
 	}
 	p.applyRevocations(&data)

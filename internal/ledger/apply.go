@@ -72,6 +72,8 @@ func (e *editor) applyEntry(entry *Entry) {
 		e.applyRouterEntry(entry)
 	case KindGatesExempted:
 		e.applyExemption(entry)
+	case KindReplacementOrdered:
+		e.applyOrder(entry)
 	case KindTLSRevoked:
 		e.tlsRevocations.setValue(e.token, entry.Subject, entry.IssuedUntil)
 	case KindRootRetired:
@@ -88,6 +90,7 @@ func (e *editor) storeKey(key Key) {
 		holders[index] = key
 	} else {
 		holders = append(holders, key)
+		e.memberKeys.setValue(e.token, key.Member, &keyNode{key.SKI, e.memberKeys.getValue(key.Member)})
 	}
 	e.keys.setValue(e.token, key.SKI, holders)
 }
@@ -259,6 +262,7 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 		member.Gaps = append(slices.Clip(member.Gaps), gap)
 	case KindOriginsEnded:
 		member.OriginsEnd = newDecision(entry)
+		e.recordEndedManifest(entry)
 	case KindMemberCertified:
 		if entry.EnrolmentSKI != member.EnrolmentSKI {
 			member.CAKeys = removeSKI(member.CAKeys, entry.SKI)

@@ -1,20 +1,20 @@
 package ledger
 
 import (
-	"math"
+	"maps"
 	"math/big"
 )
 
 // ListEndedManifests returns Notices.EndedManifests.
-func (s *State) ListEndedManifests() map[uint32]*big.Int {
-	numbers := map[uint32]*big.Int{}
-	ends, _ := s.ListEntries(Query{Kinds: []Kind{KindOriginsEnded}}, math.MaxInt)
-	for _, end := range ends {
-		if number := end.GetEndedManifestNumber(); numbers[end.Member] == nil || numbers[end.Member].Cmp(number) < 0 {
-			numbers[end.Member] = number
-		}
+func (s *State) ListEndedManifests() map[uint32]*big.Int { return s.endedManifests }
+
+func (e *editor) recordEndedManifest(end *Entry) {
+	if known, number := e.endedManifests[end.Member], end.GetEndedManifestNumber(); known == nil || known.Cmp(number) < 0 {
+		numbers := map[uint32]*big.Int{}
+		maps.Copy(numbers, e.endedManifests)
+		numbers[end.Member] = number
+		e.endedManifests = numbers
 	}
-	return numbers
 }
 
 // GetEndedManifestNumber returns the number of the member's last manifest before e, which is a KindOriginsEnded.

@@ -49,6 +49,8 @@ const (
 	// KindGatesExempted releases a router from the rollover gates until ExpiresAt. It replaces an earlier exemption.
 	KindGatesExempted Kind = "gates_exempted" // Router, ExpiresAt
 	KindRootRetired   Kind = "root_retired"   // SKI, the subject key identifier of the TLS root
+	// KindReplacementOrdered is an Order with the deadline ExpiresAt. Its Member is 0, and each member that it concerns reads it.
+	KindReplacementOrdered Kind = "replacement_ordered" // ID, ExpiresAt, [Members, SuspectedAt]
 )
 
 // Kinds that only the repository writes. From the publications that it accepts it also derives each
@@ -62,7 +64,7 @@ const (
 // FederationKinds are the kinds that a trust anchor has to follow.
 var FederationKinds = []Kind{
 	KindKeyRevokedByFederation, KindMemberCertified, KindMemberRevoked, KindCAKeyReplaced, KindOriginsEnded, KindRootRetired,
-	KindTLSRevoked,
+	KindTLSRevoked, KindReplacementOrdered,
 }
 
 // Cause says why a router key was revoked.
@@ -124,6 +126,8 @@ type Entry struct {
 	Subject string `json:"subject,omitempty"`
 	// IssuedUntil is the latest notBefore of the revoked TLS certificates. It defaults to Time.
 	IssuedUntil time.Time `json:"issued_until,omitzero"`
+	// Members is Order.Members.
+	Members []uint32 `json:"members,omitempty"`
 	// Proof is the signature that lets caches check the entry.
 	Proof []byte `json:"proof,omitempty"`
 }
@@ -147,7 +151,7 @@ type Query struct {
 }
 
 func (q *Query) matchesEntry(entry *Entry) bool {
-	return (q.Member == 0 || q.Member == entry.Member) &&
+	return (q.Member == 0 || q.Member == entry.Member || entry.Kind == KindReplacementOrdered && includesMember(entry.Members, q.Member)) &&
 		(len(q.Kinds) == 0 || slices.Contains(q.Kinds, entry.Kind)) &&
 		(q.SKI.IsZero() || q.SKI == entry.SKI)
 }

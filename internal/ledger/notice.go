@@ -22,8 +22,8 @@ const (
 	maxRetiredPerMember = 1024
 )
 
-// Notices accompanies a cache's read. A cache with revocation records gets only EndedManifests. The other lists
-// serve caches of release 0.3.0, and decide which commands advance the serial.
+// Notices accompanies a cache's read. A cache with revocation records gets only EndedManifests and SigningStops. The other
+// lists serve caches of release 0.3.0, and decide which commands advance the serial.
 type Notices struct {
 	// Version changes with the lists.
 	Version uint64 `json:"version"`
@@ -36,6 +36,13 @@ type Notices struct {
 	Withheld []model.KeyID `json:"withheld,omitempty"`
 	// EndedManifests holds, by member, the number of the last manifest whose origins the federation has ended.
 	EndedManifests map[uint32]*big.Int `json:"ended_manifests,omitempty"`
+	SigningStops   []SigningStop       `json:"signing_stops,omitempty"`
+}
+
+// SigningStop lists the keys that an Order has left. Their routers must stop signing with them at the time At.
+type SigningStop struct {
+	At   time.Time     `json:"at"`
+	Keys []model.KeyID `json:"keys"`
 }
 
 // KeyRevocation is the trust anchor's statement that a router key is revoked. Signature covers only the SKI.

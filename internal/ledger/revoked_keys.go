@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 )
 
@@ -24,22 +25,22 @@ type exposure struct{ someRouter, anyRouter uint64 }
 // A key is omitted while another member has an unrevoked certificate for it under the same ASN.
 func (s *State) ListRevokedKeys(position uint64) (revoked []RevokedKey) {
 	changedSKIs, exposures := s.listKeyChanges(position)
-	addHolders := func(holders []Key) {
-		for index := range holders {
-			key := &holders[index]
-			if exposed, isExposed := exposures[key.Member]; (isExposed || changedSKIs[key.SKI]) && key.IsRevoked() && s.MayRevokeInViews(key) {
-				revoked = append(revoked, s.describeRevokedKey(key, exposed))
+	addKey := func(key *Key) {
+		if key.IsRevoked() && s.MayRevokeInViews(key) {
+			revoked = append(revoked, s.describeRevokedKey(key, exposures[key.Member]))
+		}
+	}
+	for member := range exposures {
+		for key := range s.iterateMemberKeys(member) {
+			if !changedSKIs[key.SKI] {
+				addKey(&key)
 			}
 		}
 	}
-	if len(exposures) > 0 {
-		for holders := range s.keys.iterateValues() {
-			addHolders(holders)
-		}
-		return revoked
-	}
 	for ski := range changedSKIs {
-		addHolders(s.keys.getValue(ski))
+		for _, key := range s.keys.getValue(ski) {
+			addKey(&key)
+		}
 	}
 	return revoked
 }
@@ -83,9 +84,23 @@ func (s *State) MayRevokeInViews(key *Key) bool {
 	})
 }
 
+func (s *State) getRevocationEntry(key *Key) *Entry {
+	return s.log.getEntry(s.log.findIndexAfter(key.Revocation.Position - 1))
+}
+
+// GetRevocationTime returns when the repository first had the revocation of key, or zero if it has none.
+func (s *State) GetRevocationTime(key *Key) time.Time {
+	if !key.IsRevoked() {
+		return time.Time{}
+	}
+	if entry := s.getRevocationEntry(key); !entry.Imported {
+		return clock.SelectEarliestSet(key.WithdrawnAt, entry.Time)
+	}
+	return key.Revocation.At
+}
+
 func (s *State) describeRevokedKey(key *Key, exposed exposure) RevokedKey {
-	position := key.Revocation.Position
-	entry := s.log.getEntry(s.log.findIndexAfter(position - 1))
+	position, entry := key.Revocation.Position, s.getRevocationEntry(key)
 	described := RevokedKey{*key, key.Cause, cmp.Or(key.GetEndOfValidity(), entry.Time)}
 	member := s.GetMember(key.Member)
 	switch {

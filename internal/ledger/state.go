@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math/big"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ type State struct {
 	log      entryLog
 	// keys has one element per member that has certified the SKI, in order of position.
 	keys        table[model.SKI, []Key]
+	memberKeys  table[uint32, *keyNode]
 	routers     table[memberName, Router]
 	emergencies table[memberName, Emergency]
 	members     table[uint32, Member]
@@ -26,6 +28,10 @@ type State struct {
 
 	// exemptionPosition is that of the last KindGatesExempted.
 	exemptionPosition uint64
+
+	orders []Order
+	// endedManifests is immutable.
+	endedManifests map[uint32]*big.Int
 
 	notices Notices
 	retired []retirement

@@ -30,6 +30,8 @@ type Summary struct {
 	Routers     []Router    `json:"routers"`
 	Keys        KeyList     `json:"keys"`
 	Emergencies []Emergency `json:"emergencies"`
+	// PendingOrders lists those that have a key left.
+	PendingOrders []PendingOrder `json:"pending_orders,omitempty"`
 	// Recoveries lists the periods whose entries a recovery of the repository may have lost.
 	Recoveries []Gap `json:"recoveries,omitempty"`
 }
@@ -59,6 +61,7 @@ func (s *State) BuildSummary(query SummaryQuery, now time.Time) Summary {
 		Emergencies: emergencies,
 		Recoveries:  s.listRecoveries(now),
 	}
+	summary.PendingOrders = s.ListPendingOrders(query.Member, func(*Order) bool { return true })
 	for _, member := range s.ListMembers() {
 		if isSelected(member.ASN, time.Time{}) {
 			summary.Members = append(summary.Members, member)

@@ -66,6 +66,7 @@ var rulesByKind = map[Kind]struct {
 	KindOriginsEnded:           {authorityFederation, fieldMember},
 	KindGatesExempted:          {authorityFederation, fieldMember | fieldRouter},
 	KindRootRetired:            {authorityFederation, fieldSKI},
+	KindReplacementOrdered:     {authorityFederation, fieldID},
 }
 
 // IsAppendable reports whether a CA or an operator can append an entry of kind k.
@@ -122,7 +123,7 @@ func validateEntry(entry *Entry) *Refusal {
 		return newRefusal(CodeInvalid, "issued_until %s is ahead of the repository's clock, %s; check both clocks",
 			entry.IssuedUntil.UTC().Format(time.RFC3339), entry.Time.UTC().Format(time.RFC3339))
 	}
-	return nil
+	return validateOrder(entry)
 }
 
 func authorizeEntry(writer Writer, entry *Entry) *Refusal {

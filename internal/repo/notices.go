@@ -36,7 +36,7 @@ func buildEndedOrigins(state *ledger.State, _ revocation.Set) ledger.Notices {
 
 // hashNotices is 0 for notices without a list that the replica derives.
 func hashNotices(notices ledger.Notices) uint64 {
-	if len(notices.Withheld)+len(notices.EndedManifests) == 0 {
+	if len(notices.Withheld)+len(notices.EndedManifests)+len(notices.SigningStops) == 0 {
 		return 0
 	}
 	hash := fnv.New64a()

@@ -58,6 +58,7 @@ type replica struct {
 	view            atomic.Pointer[replicaView]
 	usages          usageCache
 	rates           writeRates
+	presence        caPresence
 	isDiskFailing   atomic.Bool
 	// isUpgradeLost means that a client has data of a later format version than the repository has.
 	isUpgradeLost atomic.Bool

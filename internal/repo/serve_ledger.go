@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,6 +32,7 @@ func (s *writeServer) registerLedgerRoutes(mux *httpapi.Mux) {
 	httpapi.HandleJSON(mux, "POST "+api.PathLedgerEntries, rule, r.readLedgerPage)
 	mux.Handle("POST "+api.PathLedgerSummary, rule, errorHandler(r.serveLedgerSummary))
 	httpapi.HandleQuery(mux, "GET "+api.PathLedgerKeys+"{prefix...}", rule, r.findLedgerKeys)
+	r.registerOrderRoutes(mux, rule)
 }
 
 func getLedgerWriter(request *http.Request) ledger.Writer {
@@ -42,6 +44,10 @@ func getLedgerWriter(request *http.Request) ledger.Writer {
 func (s *writeServer) appendEntries(request *http.Request, input api.LedgerAppend) (result api.LedgerResult, err error) {
 	if err := checkEntryCount(input); err != nil {
 		return result, err
+	}
+	if slices.ContainsFunc(input.Entries, func(entry ledger.Entry) bool { return entry.Kind == ledger.KindReplacementOrdered }) {
+		return result, httpapi.Errorf(http.StatusForbidden, "an entry of kind %s is recorded only through the federation's log",
+			ledger.KindReplacementOrdered)
 	}
 	writer := getLedgerWriter(request)
 	buildCommand := func(current *state) (*command, error) {
@@ -164,6 +170,9 @@ func (r *replica) readLedgerPage(request *http.Request, read api.LedgerRead) (pa
 	read.Member, err = selectMember(request, read.Member)
 	if err != nil {
 		return page, err
+	}
+	if caller := httpapi.GetCaller(request); caller.Role == identity.RoleCA {
+		defer r.presence.trackRead(request.Context(), caller.ASN)()
 	}
 	if read.WaitSeconds > 0 {
 		r.waitForEntry(request.Context(), read)

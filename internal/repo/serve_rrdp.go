@@ -64,6 +64,7 @@ type rrdpServer struct {
 	notification, snapshotNotification, attestation responseCache
 	downloads                                       *downloadLimiter
 	endedOrigins, previousNotices                   noticeCache[ledger.Notices]
+	signingStops                                    signingStopCache
 	slurmKeys                                       noticeCache[[]rpki.SLURMFilter]
 }
 
@@ -180,6 +181,7 @@ func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Reque
 	return s.downloads.serveDocument(writer, request, func() *rrdp.Document {
 		document := current.buildUpdate(cursor)
 		known, notices := query.Get(rrdp.ParameterEndedOrigins), s.endedOrigins.getValue(current, records, buildEndedOrigins)
+		notices = s.signingStops.addStops(notices, &current.Ledger, s.replica.cycle, s.replica.clock.GetTime())
 		if query.Has(rrdp.ParameterNotices) {
 			known, notices = query.Get(rrdp.ParameterNotices), s.previousNotices.getValue(current, records, buildPreviousNotices)
 		}

@@ -42,6 +42,8 @@ func (f *federation) runOperatorStep(step scenario.Step, router *node, nodes []*
 		f.quarantineRouter(router, step.Duration.Duration())
 	case scenario.ActionRevoke:
 		f.revokeSigningKey(router, step.Flags)
+	case scenario.ActionOrder:
+		f.orderReplacement(step.Flags)
 	case scenario.ActionRevokeMember:
 		f.revokeMember(router.ASN)
 	case scenario.ActionCARollover:

@@ -132,7 +132,7 @@ func (f *federation) checkKeyAge(router *node, ski keymodel.SKI) {
 // mayReplaceKey reports whether the schedule, a command or the loss of its disk can give router a new key.
 func (f *federation) mayReplaceKey(router *node) bool {
 	return f.scenario.MinDuration > 0 || f.scenario.HasStep(func(step scenario.Step) bool {
-		return step.Router == router.Name && slices.Contains(scenario.KeyActions, step.Action) ||
+		return step.Router == router.Name && slices.Contains(scenario.KeyActions, step.Action) || step.Action == scenario.ActionOrder ||
 			step.Disk != "" && slices.Contains(step.Nodes, router.ID)
 	})
 }

@@ -58,6 +58,7 @@ func Generate(profile Profile, seed uint64) Scenario {
 		g.drawRotations()
 	} else {
 		g.drawEpisodes()
+		g.drawOrder()
 	}
 	slices.SortStableFunc(g.Steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
 	return g.Scenario
@@ -162,6 +163,17 @@ func (g *generator) drawEpisodes() {
 		step.At -= earliest - config.Duration(time.Second)
 		step.BackupAt = max(step.BackupAt-earliest+config.Duration(time.Second), 0)
 	}
+}
+
+// drawOrder adds a federation-wide emergency near another step of some scenarios, so that it meets that command or fault.
+func (g *generator) drawOrder() {
+	if !g.drawBool(0.3) {
+		return
+	}
+	offset := choose(g, -1, 1, 1) * int(g.drawDuration(10*time.Millisecond, g.cycle))
+	step := Step{Action: ActionOrder, At: max(choose(g, g.Steps...).At+config.Duration(offset), config.Duration(time.Second))}
+	step.Flags = choose(g, nil, []string{"--wait"}, []string{"--deadline", (2 * g.cycle).String()})
+	g.Steps = append(g.Steps, step)
 }
 
 func (g *generator) addIndependentFaults(subject Router, command Step) {

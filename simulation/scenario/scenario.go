@@ -46,6 +46,7 @@ const (
 	ActionCARollover   Action = "ca_rollover" // of the trust anchor if Router is empty, then with the flag --finish too
 	ActionTakeover     Action = "takeover"    // of the trust anchor if Router is empty
 	ActionRevokeMember Action = "revoke_member"
+	ActionOrder        Action = "order" // a federation-wide emergency; Flags go to 'rollover start'
 	ActionFreeze       Action = "freeze"
 	ActionResume       Action = "resume"
 	ActionToggleROA    Action = "toggle_roa" // adds or removes a ROA of the first network, in the files of Nodes

@@ -82,6 +82,7 @@ func runAnchor(ctx context.Context, n *ca.Node) error {
 		return err
 	}
 	httpapi.HandleJSON(a.Daemon.Mux, "POST "+api.PathKeyRevoke, httpapi.AllowFederation(identity.RoleOperator), a.handleKeyRevocation)
+	httpapi.HandleJSON(a.Daemon.Mux, "POST "+api.PathOrders, httpapi.AllowFederation(identity.RoleOperator), a.handleOrder)
 	httpapi.HandleQuery(a.Daemon.Mux, "GET "+api.PathMembers, httpapi.AllowRead, func(*http.Request) ([]api.Member, error) {
 		_, acknowledged := a.getPublications()
 		return append([]api.Member{}, acknowledged.members...), nil
@@ -91,7 +92,8 @@ func runAnchor(ctx context.Context, n *ca.Node) error {
 		_, invalid := a.directory.readOutbox(a.keys.stored.Certificate)
 		return invalid.joinErrors("")
 	})
-	return a.RunTasks(ctx, a.recoverMembers, a.followState, a.watchRollovers, a.watchRemovals, newOriginKeeper(a).mirrorRepository)
+	return a.RunTasks(ctx, a.recoverMembers, a.followState, a.watchRollovers, a.watchRemovals, a.enforceOrders,
+		newOriginKeeper(a).mirrorRepository)
 }
 
 func runStandby(ctx context.Context, n *ca.Node) error {

@@ -17,7 +17,7 @@ func (m *member) readDecisions() {
 	if view.State != m.view.State {
 		m.ledger = rollover.NewLedger(view.State, m.Settings.ASN)
 	}
-	m.view = view
+	m.view, m.ledger.ClockOffset = view, view.ClockOffset
 	m.state, _ = m.log.getState()
 	if m.isHistoryImported() {
 		m.releasedFreeze = releasedFreeze{}

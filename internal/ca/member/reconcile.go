@@ -53,7 +53,7 @@ func (m *member) reconcileOutputs(events []api.KeyEvent, now time.Time) {
 func (m *member) reconcileGates(routers []*managedRouter, now time.Time) {
 	var emergencyGates, otherGates []api.GateQuery
 	for _, router := range routers {
-		if gates := router.machine.ListGates(now); router.machine.HasEmergency() {
+		if gates := router.machine.ListGates(now); router.machine.HasExpeditedEmergency() {
 			emergencyGates = append(emergencyGates, gates...)
 		} else {
 			otherGates = append(otherGates, gates...)

@@ -16,13 +16,13 @@ import (
 const maxConcurrentRevocationCount = 16
 
 // reconcileRevocations passes on the revocations that an operator's emergency has decided and the ledger lacks.
-// One that the CA has inferred waits for its commit, which the lease fences.
+// One that the CA has inferred waits for its commit, which the lease fences. So do the thousands of an order.
 func (m *member) reconcileRevocations(routers []*managedRouter) {
 	var requests []revocation.Request
 	for _, router := range routers {
 		for _, key := range router.machine.Keys {
 			if cause := key.RevokedBy; key.State == api.KeyRevoked && !key.IsAcknowledged() && !key.PublishedAt.IsZero() &&
-				cause.Emergency && cause.Actor != rollover.ActorRecovery && !m.ledger.IsKeyRevoked(m.ledger.Member, key.SKI) {
+				cause.Emergency && !cause.IsOrdered && cause.Actor != rollover.ActorRecovery && !m.ledger.IsKeyRevoked(m.ledger.Member, key.SKI) {
 				requests = append(requests, revocation.Request{
 					SKI: key.SKI, Actor: cause.Actor, RequestedAt: key.RevocationRequestedAt, Reason: cause.Reason, SuspectedAt: cause.SuspectedAt,
 				})

@@ -30,10 +30,11 @@ type drainGate struct {
 	dependentAt time.Time
 }
 
-// findDrainingRollover returns the rollover whose rules apply to the drain of key, or nil. An emergency has precedence.
+// findDrainingRollover returns the rollover whose rules apply to the drain of key, or nil. An emergency has precedence,
+// and an expedited one over an ordered one.
 func (s *State) findDrainingRollover(key *Key) *Rollover {
 	rollovers := s.listDrainingRollovers(key)
-	return cmp.Or(findFirst(rollovers, func(r *Rollover) bool { return r.Emergency }), cmp.Or(rollovers...))
+	return cmp.Or(findFirst(rollovers, (*Rollover).isExpedited), findFirst(rollovers, (*Rollover).isOrdered), cmp.Or(rollovers...))
 }
 
 func (s *State) listDrainingRollovers(key *Key) (rollovers []*Rollover) {
@@ -84,7 +85,7 @@ func (m *Machine) buildDrainQuery(key *Key, now time.Time) api.GateQuery {
 		query.Router = "" // The name now belongs to another router.
 	}
 	r := m.findDrainingRollover(key)
-	query.NeedsKnownExtent = !r.Emergency && query.Probe.PreviousWave != 0 && now.Before(m.computeFixedWaitEnd(r))
+	query.NeedsKnownExtent = !r.isExpedited() && query.Probe.PreviousWave != 0 && now.Before(m.computeFixedWaitEnd(r))
 	return query
 }
 
@@ -159,12 +160,12 @@ func (g *drainGate) storeEvidence(evidence api.GateEvidence, maxInterruption tim
 func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string {
 	gate := &key.drain
 	evidence := gate.evidence
-	if evidence.IsMajoritySilent() && !r.Emergency {
+	if evidence.IsMajoritySilent() && !r.isExpedited() {
 		return ""
 	}
 	if evidence.HoldoutCount == 0 && gate.probe.PreviousWave != 0 && evidence.Quiescent {
 		gate.drainedAt = cmp.Or(gate.drainedAt, gate.previousWaveAt)
-		if evidence.NonReportingCount > 0 && !r.Emergency && now.Before(m.computeFixedWaitEnd(r)) {
+		if evidence.NonReportingCount > 0 && !r.isExpedited() && now.Before(m.computeFixedWaitEnd(r)) {
 			return ""
 		}
 		return classifyDrain(r, evidence)
@@ -195,8 +196,11 @@ func classifyDrain(r *Rollover, evidence api.GateEvidence) string {
 	return api.DrainComplete
 }
 
-// computeFixedWaitEnd returns until when a scheduled drain waits in an island of unknown extent.
+// computeFixedWaitEnd returns until when a scheduled or ordered drain waits in an island of unknown extent.
 func (m *Machine) computeFixedWaitEnd(r *Rollover) time.Time {
+	if r.isOrdered() {
+		return r.PhaseStartedAt.Add(m.Policy.Cycle.EmergencyStallTimeout())
+	}
 	return r.PhaseStartedAt.Add(m.Policy.Cycle.FreshnessLimit())
 }
 

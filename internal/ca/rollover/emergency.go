@@ -60,7 +60,7 @@ func (r *Rollover) coversKey(key *Key) bool {
 func (m *Machine) ListSuspectedKeys() (skis []model.SKI) {
 	for _, key := range m.Keys {
 		if slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool {
-			return !r.Durable && (r.coversKey(key) || slices.Contains(r.CompromisedSKIs, key.SKI))
+			return !r.Durable && !r.isOrdered() && (r.coversKey(key) || slices.Contains(r.CompromisedSKIs, key.SKI))
 		}) {
 			skis = append(skis, key.SKI)
 		}
@@ -72,7 +72,7 @@ func (m *Machine) ListSuspectedKeys() (skis []model.SKI) {
 // A rollover that is already replacing or draining the key gets two cycles to revoke it.
 func (m *Machine) repeatLostEmergency(now time.Time) {
 	suspected := m.contact.status.SuspectedSKIs
-	if !m.hasUnrevokedKey(suspected) || !m.mayHoldKey() || m.HasEmergency() {
+	if !m.hasUnrevokedKey(suspected) || !m.mayHoldKey() || m.HasExpeditedEmergency() {
 		m.lostEmergencyDeadline = time.Time{}
 		return
 	}
@@ -106,6 +106,9 @@ func (m *Machine) HasEmergency() bool {
 // computeContactDeadline returns when an emergency stops retrying a router that does not answer.
 // The time includes the wait for this process's first call, which precedes r.StartedAt.
 func (m *Machine) computeContactDeadline(r *Rollover) time.Time {
+	if r.isOrdered() && r.Phase == api.PhaseSwitch { // The router may sign with the new key, which must then stay valid.
+		return r.OrderDeadline
+	}
 	waitingSince := clock.SelectEarlier(clock.SelectLater(r.RequestedAt, m.recoveredAt), r.StartedAt)
 	return waitingSince.Add(min(m.Policy.Cycle.EmergencyStallTimeout(), maxContactTimeout))
 }
@@ -129,7 +132,9 @@ func (m *Machine) ObserveIssueFailure() { m.hasIssueFailed = true }
 // computeSwitchDeadline returns when an emergency revokes although the router has not switched.
 // A person may have to act for an external router, which therefore gets the drain's share of the time.
 func (m *Machine) computeSwitchDeadline(r *Rollover) time.Time {
-	if m.Policy.External {
+	if r.isOrdered() {
+		return r.OrderDeadline
+	} else if m.Policy.External {
 		return r.StartedAt.Add(m.Policy.Cycle.EmergencyDrainTimeout())
 	}
 	return r.PhaseStartedAt.Add(m.Policy.Cycle.EmergencyStallTimeout())
@@ -137,6 +142,9 @@ func (m *Machine) computeSwitchDeadline(r *Rollover) time.Time {
 
 // computeEmergencyDrainLimit returns the Retirement.Deadline that an emergency sets for its keys.
 func (m *Machine) computeEmergencyDrainLimit(r *Rollover) time.Time {
+	if r.isOrdered() {
+		return r.OrderDeadline
+	}
 	cycle := m.Policy.Cycle
 	switchStartedAt := r.StartedAt.Add(convertSeconds(r.StageSeconds))
 	if m.Policy.External {
@@ -159,7 +167,7 @@ func (m *Machine) computeEmergencyDrainDeadline(r *Rollover) (deadline time.Time
 	deadline = clock.SelectEarliestSet(deadline, m.computeEmergencyDrainLimit(r))
 	// Until the hold time has passed, a partitioned session can still recover or end. SilenceTimeout bounds an unknown one.
 	stallTimeout := max(m.Policy.Cycle.EmergencyStallTimeout(), cmp.Or(r.evidence.HoldTime, m.Policy.SilenceTimeout))
-	if stalledAt := r.progressAt.Add(stallTimeout); !r.progressAt.IsZero() && stalledAt.Before(deadline) {
+	if stalledAt := r.progressAt.Add(stallTimeout); r.isExpedited() && !r.progressAt.IsZero() && stalledAt.Before(deadline) {
 		return stalledAt, api.DrainStalled
 	}
 	return deadline, api.DrainTimeout

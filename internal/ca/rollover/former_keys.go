@@ -51,7 +51,8 @@ func (m *Machine) reconcileFormerKeys(owners map[model.SKI]*Machine, now time.Ti
 			skis = append(skis, ski)
 		}
 	}
-	emergency := findFirst(m.Rollovers, func(r *Rollover) bool { return r.Emergency && !r.IsFinished() })
+	// An order also covers the former name, whose machine drains the keys.
+	emergency := findFirst(m.Rollovers, func(r *Rollover) bool { return r.isExpedited() && !r.IsFinished() })
 	m.FormerSKIs, m.formerKeys = nil, nil
 	for _, ski := range skis {
 		if owners[ski] == nil {

@@ -25,7 +25,7 @@ func (m *Machine) ListGates(now time.Time) []api.GateQuery {
 			if probe.Wave == 0 {
 				*probe = api.Probe{Key: model.KeyID{ASN: key.ASN, SKI: key.SKI}, Wave: m.generateID()}
 			}
-			probe.Emergency = slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool { return r.Emergency && r.Phase == api.PhaseDrain })
+			probe.Emergency = slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool { return r.isExpedited() && r.Phase == api.PhaseDrain })
 			gates = append(gates, m.buildDrainQuery(key, now))
 		}
 	}
@@ -42,7 +42,7 @@ func (m *Machine) buildStageQuery(standby *Key, now time.Time) api.GateQuery {
 	switch r := m.findRolloverInPhase(api.PhaseStage); {
 	case r == nil:
 	case !m.awaitsWholeIsland(r):
-		query.Emergency = r.Emergency
+		query.Emergency = r.isExpedited()
 	case now.Before(m.computeViewExpiry(standby)):
 		query.Silent = api.SilentAwaited
 	default:
@@ -53,7 +53,7 @@ func (m *Machine) buildStageQuery(standby *Key, now time.Time) api.GateQuery {
 
 // buildPurgeQuery covers the federation for an emergency, because a thief can use the key in any island.
 func (m *Machine) buildPurgeQuery(r *Rollover) api.GateQuery {
-	query := api.GateQuery{Position: r.RevocationPosition, FreshOnly: true, Emergency: r.Emergency}
+	query := api.GateQuery{Position: r.RevocationPosition, FreshOnly: true, Emergency: r.isExpedited()}
 	if !r.Emergency {
 		query.Router = m.routerName
 	}

@@ -17,13 +17,15 @@ import (
 type Ledger struct {
 	*ledger.State
 	Member uint32
+	// ClockOffset is the repository's time minus the machine's.
+	ClockOffset time.Duration
 	// openEmergencies holds the emergencies without a recorded end, by router name.
 	openEmergencies map[string][]ledger.Emergency
 }
 
 // NewLedger returns the part of state that concerns member.
 func NewLedger(state *ledger.State, member uint32) *Ledger {
-	l := &Ledger{state, member, map[string][]ledger.Emergency{}}
+	l := &Ledger{State: state, Member: member, openEmergencies: map[string][]ledger.Emergency{}}
 	for _, emergency := range state.ListEmergencies(func(e ledger.Emergency) bool { return e.Member == member && !e.Finish.IsSet() }) {
 		l.openEmergencies[emergency.Router] = append(l.openEmergencies[emergency.Router], emergency)
 	}
@@ -69,14 +71,19 @@ func (m *Machine) ApplyLedger(l *Ledger, now time.Time) {
 	for _, r := range m.Rollovers {
 		r.isUnrecorded = r.Emergency && !l.HasRequest(ledger.KindEmergencyRequested, r.ID)
 	}
-	m.resumeEmergencies(l)
+	m.resumeEmergencies(l, now)
 	m.applyQuarantine(l, now)
+	m.applyOrders(l, now)
 }
 
 // resumeEmergencies queues an emergency that only the ledger has, unless its key is revoked or another emergency will revoke it.
-func (m *Machine) resumeEmergencies(l *Ledger) {
+func (m *Machine) resumeEmergencies(l *Ledger, now time.Time) {
 	for _, emergency := range l.openEmergencies[m.routerName] {
-		if m.findRollover(emergency.ID) != nil || m.HasEmergency() || !m.isEmergencyNeeded(emergency) {
+		if m.findRollover(emergency.ID) != nil || m.HasExpeditedEmergency() || !m.isEmergencyNeeded(emergency) {
+			continue
+		}
+		if order := l.findOrder(emergency.ID); order != nil {
+			m.queueOrderedEmergency(l, order, now)
 			continue
 		}
 		r := m.queueRollover(emergency.Request.Actor, emergency.Request.At)

@@ -144,7 +144,11 @@ func (m *Machine) abortSwitch(r *Rollover, now time.Time) bool {
 	m.retireKeys(r)
 	r.NewSKI = model.SKI{}
 	r.StageSeconds = now.Sub(r.StartedAt).Seconds()
-	m.revokeRetiringKeys(r, now)
+	if r.isOrdered() { // The drain tells a stopped router from one that only its CA cannot reach.
+		r.enterPhase(api.PhaseDrain, now)
+	} else {
+		m.revokeRetiringKeys(r, now)
+	}
 	return true
 }
 

@@ -146,6 +146,9 @@ func (m *Machine) requeueRequests(requests []*Rollover, now time.Time) {
 		if request.IsFinished() || m.findRollover(request.ID) != nil || request.loaded && !m.hasUnrevokedKey(request.CompromisedSKIs) {
 			continue
 		}
+		if request.isOrdered() { // ApplyLedger queues it again.
+			continue
+		}
 		r := m.queueRollover(request.Actor, request.RequestedAt)
 		r.ID, r.CompromisedSKIs = request.ID, request.CompromisedSKIs
 		r.Emergency, r.AllKeys, r.Quarantine = request.Emergency, request.AllKeys, request.Quarantine

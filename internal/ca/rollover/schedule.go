@@ -141,6 +141,7 @@ func (m *Machine) ComputeDeadline(now, limit time.Time) time.Time {
 		case r.Emergency && r.Phase == api.PhaseDrain:
 			deadline, _ := m.computeEmergencyDrainDeadline(r)
 			considerTime(deadline)
+			considerTime(m.computeFixedWaitEnd(r))
 		case r.Phase == api.PhaseDrain:
 			considerTime(m.computeFixedWaitEnd(r))
 		case r.Emergency && !r.IsFinished():

@@ -111,6 +111,8 @@ func (k *Key) isRetired() bool { return k.State == api.KeyDraining || k.State ==
 type Cause struct {
 	Actor     string `json:"actor"`
 	Emergency bool   `json:"emergency,omitempty"`
+	// IsOrdered means that the emergency is part of a ledger.Order.
+	IsOrdered bool `json:"ordered,omitempty"`
 	api.Justification
 }
 
@@ -159,7 +161,9 @@ type observations struct {
 	refusedAt time.Time
 }
 
-func (r *Rollover) getCause() Cause { return Cause{r.Actor, r.Emergency, r.Justification} }
+func (r *Rollover) getCause() Cause {
+	return Cause{r.Actor, r.Emergency, r.isOrdered(), r.Justification}
+}
 
 func (r *Rollover) isInPhase(phases ...string) bool { return slices.Contains(phases, r.Phase) }
 

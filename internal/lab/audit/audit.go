@@ -88,6 +88,9 @@ func (a *auditor) traceCauses(ctx context.Context) (*causeTrace, error) {
 	evidence, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*checker.Evidence, error) {
 		return h.collectEvidence(ctx)
 	})
+	if err == nil && slices.ContainsFunc(evidence, mentionsOrder) {
+		evidence[0].Orders, err = readOrders(ctx, a.local.inventory)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -124,6 +124,8 @@ func (r *runner) planEvent(e *eventRun) error {
 	switch e.Type {
 	case TypeScheduledRollover, TypeEmergencyRollover:
 		return r.planRollover(e)
+	case TypeFederationEmergency:
+		return r.planOrder(e)
 	case TypeRouteChurn:
 		return r.planChurn(e)
 	case TypeCacheStaleness:

@@ -18,18 +18,20 @@ const (
 const (
 	TypeScheduledRollover = "scheduled_rollover"
 	TypeEmergencyRollover = "emergency_rollover"
-	TypeRouteChurn        = "route_churn"
-	TypeCacheStaleness    = "cache_staleness"
-	TypePartition         = "partition"
-	TypeCrash             = "crash"
-	TypePause             = "pause"
-	TypeForgedUpdate      = "forged_update"
-	TypeReplayedUpdate    = "replayed_update"
+	// TypeFederationEmergency orders every key replaced within three cycles.
+	TypeFederationEmergency = "federation_emergency"
+	TypeRouteChurn          = "route_churn"
+	TypeCacheStaleness      = "cache_staleness"
+	TypePartition           = "partition"
+	TypeCrash               = "crash"
+	TypePause               = "pause"
+	TypeForgedUpdate        = "forged_update"
+	TypeReplayedUpdate      = "replayed_update"
 )
 
 // EventTypes lists every value of Event.Type.
 var EventTypes = []string{
-	TypeScheduledRollover, TypeEmergencyRollover, TypeRouteChurn, TypeCacheStaleness,
+	TypeScheduledRollover, TypeEmergencyRollover, TypeFederationEmergency, TypeRouteChurn, TypeCacheStaleness,
 	TypePartition, TypeCrash, TypePause, TypeForgedUpdate, TypeReplayedUpdate,
 }
 

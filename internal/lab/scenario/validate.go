@@ -64,6 +64,8 @@ func (e *Event) validateFields() error {
 			return fmt.Errorf("quarantine requires the type %s", TypeEmergencyRollover)
 		}
 		return checkPresent("router", e.Router != "")
+	case TypeFederationEmergency:
+		return nil
 	case TypeRouteChurn:
 		for index, update := range e.Updates {
 			err := cmp.Or(checkTime("time", update.Time), policy.ValidatePrefix(update.Prefix), checkPrependCount(update.PrependCount))

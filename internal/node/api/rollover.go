@@ -102,6 +102,9 @@ type Rollover struct {
 	Emergency  bool   `json:"emergency"`
 	AllKeys    bool   `json:"all_keys,omitempty"`
 	Quarantine bool   `json:"quarantine,omitempty"`
+	// Order is the ID of the federation-wide emergency that the rollover carries out. At OrderDeadline it revokes keys that are in use.
+	Order         string    `json:"order,omitempty"`
+	OrderDeadline time.Time `json:"order_deadline,omitzero"`
 	// AllowFallback is that of the request.
 	AllowFallback bool `json:"allow_fallback,omitempty"`
 	// Actor is the requesting identity, or "schedule", "recovery" or "decommission".

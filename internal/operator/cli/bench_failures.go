@@ -42,6 +42,9 @@ func newBenchFailuresCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.RolloverCount, "rollovers", 200, "number of rollovers")
 	flags.DurationVar(&options.Duration, "duration", 4*time.Minute, "period in which the rollovers are requested")
+	flags.BoolVar(&options.IsFederationWide, "federation-wide", false, "time one federation-wide emergency instead of the rollovers")
+	flags.BoolVar(&options.IsWithoutFaults, "no-faults", false, "measure the same workload while no node has failed")
+	command.MarkFlagsMutuallyExclusive("federation-wide", "rollovers")
 	flags.BoolVar(&options.Force, "force", false, "start even if the memory estimate exceeds the available memory")
 	flags.StringVar(&labDirectory, "lab", "", "use the started lab in `DIR`, which may span several hosts, instead of a temporary one")
 	for _, name := range []string{"signature-format", "max-set-size"} {
@@ -62,15 +65,34 @@ func runFailures(command *cobra.Command, labDirectory string, options failures.O
 	return failures.RunOnLab(command.Context(), m, options, newProgress(command))
 }
 
-func formatFailuresResult(output *textOutput, result *failures.Result) {
-	output.addLine("Seed %d, %d routers, %d faults. Seconds from the request to the acknowledged revocation:",
-		result.Seed, result.RouterCount, result.FaultCount)
+func formatOrderSummary(output *textOutput, order *failures.OrderSummary) {
+	output.addRow("MEMBERS", "COUNT", "MEDIAN", "P99", "SLOWEST")
+	addSummary := func(name string, summary failures.MemberSummary) {
+		output.addRow(name, summary.Count, fmt.Sprintf("%.2f", summary.MedianSeconds), fmt.Sprintf("%.2f", summary.P99Seconds),
+			fmt.Sprintf("%.2f", summary.MaxSeconds))
+	}
+	addSummary("answering", order.Answering)
+	addSummary("all", order.All)
+	output.addLine("%d keys, %d of them revoked only at the deadline.", order.KeyCount, order.OverdueKeyCount)
+}
+
+func formatRolloverSummaries(output *textOutput, result *failures.Result) {
 	output.addRow("ROLLOVERS", "COUNT", "MEDIAN", "P99")
 	addSummary := func(name string, summary failures.Summary) {
 		output.addRow(name, summary.Count, fmt.Sprintf("%.2f", summary.MedianSeconds), fmt.Sprintf("%.2f", summary.P99Seconds))
 	}
 	addSummary("scheduled", result.Scheduled)
 	addSummary("emergency", result.Emergency)
+}
+
+func formatFailuresResult(output *textOutput, result *failures.Result) {
+	output.addLine("Seed %d, %d routers, %d faults. Seconds from the request to the acknowledged revocation:",
+		result.Seed, result.RouterCount, result.FaultCount)
+	if result.FederationWide != nil {
+		formatOrderSummary(output, result.FederationWide)
+	} else {
+		formatRolloverSummaries(output, result)
+	}
 	output.addLine("")
 	formatAuditReport(output, result.Audit)
 }

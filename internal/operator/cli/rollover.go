@@ -11,19 +11,34 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/fleet"
 )
 
 func newRolloverCommand() *cobra.Command {
 	return newGroupCommand("rollover", "Replace a router's signing key and follow the progress",
-		newRolloverStartCommand(),
-		newFleetCommand("status [ROUTER]", "Show keys, rollover phases and the routers that hold a gate", cobra.MaximumNArgs(1),
-			showRolloverStatus),
+		newRolloverStartCommand(), newRolloverStatusCommand(),
 		newFleetCommand("history [ROUTER]", "Show who rolled or revoked which key", cobra.MaximumNArgs(1), showRolloverHistory),
 		newFleetCommand("list [ROUTER]", "List every rollover with its keys, times and result", cobra.MaximumNArgs(1), listRollovers),
 		newRolloverEnrolCommand(), newRolloverExemptCommand(),
 		newFleetCommand("confirm ROUTER SKI", "Record that an external router has switched to a key", cobra.ExactArgs(2), confirmSwitch))
+}
+
+func newRolloverStatusCommand() *cobra.Command {
+	var showsOrder bool
+	command := newFleetCommand("status [ROUTER | --all]", "Show keys, rollover phases and the routers that hold a gate", cobra.MaximumNArgs(1),
+		func(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
+			switch {
+			case !showsOrder:
+				return showRolloverStatus(command, daemons, arguments)
+			case len(arguments) > 0:
+				return config.InputErrorf("expected either a router or --all")
+			}
+			return showOrderStatus(command, daemons)
+		})
+	command.Flags().BoolVar(&showsOrder, "all", false, "show the progress of the latest federation-wide emergency, by member")
+	return command
 }
 
 // queryRouterRows returns the rows at path of every member CA or, if arguments

@@ -1,14 +1,20 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/operator/fleet"
 )
+
+// maxConcurrentDryRunCount stays within the count probes that the repository admits for one network.
+const maxConcurrentDryRunCount = 8
 
 // runDryRun prints what request would do, and fails if routes are at risk.
 func runDryRun(command *cobra.Command, authority *fleet.Endpoint, request api.RolloverRequest) error {
@@ -18,9 +24,37 @@ func runDryRun(command *cobra.Command, authority *fleet.Endpoint, request api.Ro
 	}
 	err := printResult(command, result, func(output *textOutput) { addDryRun(output, result) })
 	if err == nil && len(result.Risks) > 0 {
-		return fmt.Errorf("a rollover of %s would put routes at risk; nothing was changed", result.Router)
+		return describeRisk(result)
 	}
 	return err
+}
+
+// runDryRuns is runDryRun for several routers. It prints the result of each that has one even if others fail.
+func runDryRuns(command *cobra.Command, followers []*rolloverFollower) error {
+	results := make([]api.DryRun, len(followers))
+	failures := make([]error, len(followers))
+	var requests errgroup.Group
+	requests.SetLimit(maxConcurrentDryRunCount)
+	for index, follower := range followers {
+		requests.Go(func() error {
+			failures[index] = follower.authority.Post(command.Context(), api.PathRolloverDryRun, follower.request, &results[index])
+			if len(results[index].Risks) > 0 {
+				failures[index] = describeRisk(results[index])
+			}
+			return nil
+		})
+	}
+	_ = requests.Wait()
+	results = slices.DeleteFunc(results, func(result api.DryRun) bool { return result.Router == "" })
+	return printRows(command, results, errors.Join(failures...), func(output *textOutput) {
+		for _, result := range results {
+			addDryRun(output, result)
+		}
+	})
+}
+
+func describeRisk(result api.DryRun) error {
+	return fmt.Errorf("a rollover of %s would put routes at risk; nothing was changed", result.Router)
 }
 
 func addDryRun(output *textOutput, result api.DryRun) {

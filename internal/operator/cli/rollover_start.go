@@ -44,7 +44,11 @@ var errRepetitionRefused = errors.New("the CA refused the repeated request")
 func newRolloverStartCommand() *cobra.Command {
 	var request api.RolloverRequest
 	var wait, isDryRun bool
-	command := newFleetCommand("start ROUTER...", "Start a rollover of each router", cobra.MinimumNArgs(1),
+	var all allRoutersOptions
+	command := newFleetCommand("start (ROUTER... | --all)", "Start a rollover of each router",
+		func(command *cobra.Command, arguments []string) error {
+			return all.checkFlags(command, request, arguments)
+		},
 		func(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
 			if (request.AllKeys || request.Quarantine) && !request.Emergency {
 				return config.InputErrorf("--all-keys and --quarantine require --emergency")
@@ -57,6 +61,13 @@ func newRolloverStartCommand() *cobra.Command {
 			}
 			if isDryRun && len(arguments) > 1 {
 				return config.InputErrorf("--dry-run takes one router, not %d", len(arguments))
+			}
+			if all.isAsFederation {
+				return runFederationEmergency(command, daemons, api.OrderRequest{
+					Members: all.members, DurationSeconds: all.duration.Seconds(), DryRun: isDryRun, Justification: request.Justification,
+				}, wait)
+			} else if all.isSet {
+				return runOwnEmergencies(command, daemons, request, isDryRun, wait)
 			}
 			followers, err := createFollowers(command, daemons, request, arguments)
 			switch {
@@ -80,6 +91,7 @@ func newRolloverStartCommand() *cobra.Command {
 	flags.BoolVar(&request.Quarantine, "quarantine", false, "revoke the router's keys and deliver no new one")
 	flags.BoolVar(&request.AllowFallback, "allow-fallback", false,
 		"do not wait for cut-off routers or peers that do not re-sign, in earlier rollovers either; their routes can be lost")
+	all.addFlags(command)
 	addJustificationFlags(command, &request.Justification)
 	flags.BoolVar(&wait, "wait", false, "show the progress, and return when the rollover has finished")
 	flags.BoolVar(&isDryRun, "dry-run", false,
@@ -109,11 +121,7 @@ func createFollowers(
 			if err != nil {
 				return err
 			}
-			request := template
-			request.Router, _ = fleet.SplitRouterName(router)
-			request.ID = fmt.Sprintf("%016x", rand.Uint64())
-			request.Position = authority.RequestPosition
-			followers[index] = &rolloverFollower{request: request, daemons: daemons, authority: authority, reporter: reporter}
+			followers[index] = newRolloverFollower(daemons, authority, template, names[index], reporter)
 			return nil
 		})
 	}
@@ -165,6 +173,13 @@ type rolloverFollower struct {
 	wasRevocationReported bool
 	// recordReportedAt is when IsOldKeyRevoked was printed, or zero.
 	recordReportedAt time.Time
+}
+
+func newRolloverFollower(
+	daemons *fleet.Fleet, authority *fleet.Endpoint, request api.RolloverRequest, router string, reporter *progress.Reporter,
+) *rolloverFollower {
+	request.Router, request.ID, request.Position = router, fmt.Sprintf("%016x", rand.Uint64()), authority.RequestPosition
+	return &rolloverFollower{request: request, daemons: daemons, authority: authority, reporter: reporter}
 }
 
 // runRollover starts the rollover and, if wait is set, follows it to its end.

@@ -79,7 +79,25 @@ func listEmergencies(summary *ledger.Summary) []*Entry {
 			entries = append(entries, entry)
 		}
 	}
+	entries = append(entries, listPendingKeys(summary, rollovers)...)
 	slices.SortStableFunc(entries, func(left, right *Entry) int { return left.StartedAt.Compare(right.StartedAt) })
+	return entries
+}
+
+// listPendingKeys returns a row for each key that a federation-wide emergency has left, unless a rollover of its router has one.
+func listPendingKeys(summary *ledger.Summary, rollovers map[memberRouter][]rollover) (entries []*Entry) {
+	for _, order := range summary.PendingOrders {
+		isInProgress := func(r rollover) bool { return order.HasEmergency(r.ID) && !r.Finish.IsSet() }
+		for _, key := range order.Keys {
+			if slices.ContainsFunc(rollovers[memberRouter{key.Member, key.Router}], isInProgress) {
+				continue
+			}
+			entry := newEmergencyEntry(key.Member, order.Request)
+			entry.KeyID, entry.Router, entry.Cause = key.KeyID, key.Router, ledger.CauseEmergency
+			entry.Verdict, entry.Note = Unknown, "the federation has ordered the key replaced, and it is still valid"
+			entries = append(entries, entry)
+		}
+	}
 	return entries
 }
 

@@ -337,7 +337,7 @@ func isRepeatable(request any) bool {
 	switch request := request.(type) {
 	case api.RolloverRequest:
 		return request.ID != "" && request.Position != nil
-	case api.KeyRevocation:
+	case api.KeyRevocation, api.OrderRequest:
 		return true
 	}
 	return false

@@ -33,6 +33,8 @@ type LedgerReport struct {
 	NotListed bool   `json:"not_listed,omitempty"`
 	// Keys has one element per enrolled router. Its limit is the federation's.
 	Keys []KeyStatus `json:"keys,omitempty"`
+	// Order is the latest federation-wide emergency that has a key left, or nil.
+	Order *api.OrderProgress `json:"order,omitempty"`
 	// Time is the repository's clock at the read.
 	Time time.Time `json:"-"`
 	// RevocationTimes and FinishedEmergencies, which is by member, cover the last key lifetime.
@@ -57,7 +59,15 @@ func FetchLedgerReport(ctx context.Context, daemons *fleet.Fleet) LedgerReport {
 	if err != nil {
 		return LedgerReport{Error: err.Error(), NotListed: errors.Is(err, fleet.ErrNoRepository)}
 	}
-	return NewLedgerReport(summary)
+	report := NewLedgerReport(summary)
+	if count := len(summary.PendingOrders); count > 0 {
+		order, err := daemons.FetchOrderProgress(ctx, summary.PendingOrders[count-1].ID)
+		if err != nil {
+			return LedgerReport{Error: err.Error()}
+		}
+		report.Order = &order
+	}
+	return report
 }
 
 // NewLedgerReport converts summary.
@@ -141,6 +151,11 @@ func convertEmergency(emergency ledger.Emergency, oldKey ledger.Key) api.Rollove
 func (r LedgerReport) listAlarms(reports []Report) (alarms []daemon.Alarm) {
 	if r.Error != "" && !r.NotListed {
 		return []daemon.Alarm{{Code: "ledger_unavailable", Severity: daemon.SeverityWarning, Text: r.Error}}
+	}
+	if order := r.Order; order != nil && order.RemainingKeyCount > 0 {
+		alarms = append(alarms, daemon.Alarm{Code: "ledger_order", Severity: daemon.SeverityCritical, Text: fmt.Sprintf(
+			"a federation-wide emergency has %d keys left until %s, and %d members must act by hand; see 'pathseal rollover status --all'",
+			order.RemainingKeyCount, order.Deadline.Format(time.RFC3339), len(order.ListManualMembers()))})
 	}
 	addAlarm := func(code string, severity daemon.Severity, text string, isRaised func(KeyStatus) bool) {
 		var names []string

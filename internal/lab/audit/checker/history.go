@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -19,6 +20,8 @@ type Evidence struct {
 	Requests  []inventory.RequestRecord
 	Statuses  []inventory.StatusRecord
 	KeyEvents []api.KeyEvent
+	// Orders is from the ledger, and is set for only one host.
+	Orders []ledger.Order
 	// ManifestLifetimes holds the setting of each CA, by ASN.
 	ManifestLifetimes map[uint32]time.Duration
 }
@@ -34,6 +37,9 @@ type History struct {
 	keysByASN map[uint32][]*key
 	// published and revoked hold the keys with an acknowledged change, in the order of its position.
 	published, revoked []*key
+	// orders is sorted by deadline, and so is overdueKeys, the keys that they had left then.
+	orders             []*ledger.Order
+	overdueKeys        []*key
 	acknowledgements   []acknowledgement
 	rollovers          []*rollover
 	rolloversByRouter  map[string][]*rollover
@@ -58,7 +64,7 @@ func NewHistory(fabric *Fabric, origins *Origins, evidence []*Evidence) *History
 		Fabric: fabric, prefixClasses: newPrefixClasses(origins, listNamedPrefixes(evidence)),
 		requestIndex: requestIndex{
 			originations: map[originationKey]Intervals{}, commands: map[*inventory.Node]Intervals{},
-			rolloverRequests: map[string][]*inventory.RequestRecord{},
+			rolloverRequests: map[string][]*inventory.RequestRecord{}, requestedRevocations: map[model.SKI]bool{},
 		},
 		keys: map[model.KeyID]*key{}, keysByASN: map[uint32][]*key{}, rolloversByRouter: map[string][]*rollover{},
 		forgeries: map[netip.Prefix][]*fault{}, statuses: map[string][]inventory.StatusRecord{}, manifestLifetimes: map[uint32]time.Duration{},
@@ -72,6 +78,9 @@ func NewHistory(fabric *Fabric, origins *Origins, evidence []*Evidence) *History
 		}
 		for index := range host.Requests {
 			h.addRequest(&host.Requests[index])
+		}
+		for index := range host.Orders {
+			h.orders = append(h.orders, &host.Orders[index])
 		}
 		for _, status := range host.Statuses {
 			h.statuses[status.Node] = append(h.statuses[status.Node], status)

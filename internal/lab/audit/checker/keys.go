@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -54,6 +55,8 @@ type key struct {
 	revocationExemption Reason
 	// wasDrained means that every router confirmed, before an emergency revoked the key, that no route depended on it.
 	wasDrained bool
+	// order is the federation-wide emergency that may cover the key and has the earliest deadline, or nil.
+	order *ledger.Order
 }
 
 // acknowledgement is the highest position that any CA had been given by a time.
@@ -73,6 +76,7 @@ func (h *History) indexKeyEvents(events []api.KeyEvent) {
 			}
 		}
 	}
+	h.indexOrders()
 	for _, r := range h.rollovers {
 		if !r.Emergency {
 			h.scheduledRollovers.addPeriod(r.StartedAt.Add(-h.clockSkew), r.endedAt.Add(h.settleTime))

@@ -60,6 +60,8 @@ func (c *logChecker) describeMissingKey(id model.KeyID) string {
 	switch k := c.keys[id]; {
 	case k == nil:
 		return "was never certified"
+	case c.isRevokedByOrder(k) && k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)):
+		return "was in use at its revocation by a federation-wide emergency, although no router on the path had a fault"
 	case k.wasDrained && k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)):
 		return "was in use at its revocation by an emergency, although its drain was complete"
 	case k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)):
@@ -72,6 +74,9 @@ func (c *logChecker) describeMissingKey(id model.KeyID) string {
 func (c *logChecker) explainRevocation(k *key, hops []transition.Hop) Reason {
 	if k == nil || !k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)) {
 		return ReasonNone
+	}
+	if c.isRevokedByOrder(k) {
+		return c.explainOrderedRevocation(k, hops)
 	}
 	revokedAt := k.revocation.requestedAt
 	// A gate may skip a silent router. Its routes are replaced anyway, unless its sessions were cut too.

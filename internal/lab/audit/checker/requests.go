@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 )
@@ -24,6 +25,8 @@ type requestIndex struct {
 	caReloads Intervals
 	// rolloverRequests is keyed by router name.
 	rolloverRequests map[string][]*inventory.RequestRecord
+	// requestedRevocations holds the keys of each `key revoke`.
+	requestedRevocations map[model.SKI]bool
 }
 
 func addInstant[Key comparable](index map[Key]Intervals, key Key, at time.Time) {
@@ -68,6 +71,8 @@ func listRequestedRevocations(evidence []*Evidence, events []api.KeyEvent) (requ
 
 func (h *History) addRequest(request *inventory.RequestRecord) {
 	switch node := h.inventory.FindNode(request.Node); {
+	case !request.RevokedSKI.IsZero():
+		h.requestedRevocations[request.RevokedSKI] = true
 	case node == nil:
 	case request.Path == api.PathOriginate:
 		for _, origination := range request.Originations {

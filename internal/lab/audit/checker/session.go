@@ -157,7 +157,8 @@ func (c *logChecker) explainSigningStop(k *key) Reason {
 	if k == nil {
 		return ReasonNone
 	}
-	if c.hadEmergency(c.router.Name, cmp.Or(k.activatedAt, k.publication.requestedAt).Add(-c.processingTime), c.now) {
+	if c.isSigningStopDue(k) ||
+		!c.isRevokedByOrder(k) && c.hadEmergency(c.router.Name, cmp.Or(k.activatedAt, k.publication.requestedAt).Add(-c.processingTime), c.now) {
 		return ReasonEmergency
 	}
 	reason := cmp.Or(c.explainRevocation(k, nil), c.explainUnknownKeys(c.router.ASN))

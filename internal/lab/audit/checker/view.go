@@ -38,6 +38,7 @@ func (c *RouterChecker) evaluateView(previous, view *transition.Event) {
 	}
 	if view.Attested {
 		c.checkViewContent(view)
+		c.checkOverdueKeys(view)
 	}
 }
 

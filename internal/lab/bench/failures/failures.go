@@ -26,6 +26,9 @@ type Options struct {
 	// RolloverCount rollovers are requested within Duration. Both must be positive.
 	RolloverCount int
 	Duration      time.Duration
+	// IsFederationWide replaces the rollovers with one federation-wide emergency.
+	IsFederationWide bool
+	IsWithoutFaults  bool
 	// Force skips the memory check.
 	Force bool
 }
@@ -36,6 +39,8 @@ type Result struct {
 	Passed    bool    `json:"passed"`
 	Scheduled Summary `json:"scheduled"`
 	Emergency Summary `json:"emergency"`
+	// FederationWide is set instead of those two with Options.IsFederationWide.
+	FederationWide *OrderSummary `json:"federation_wide,omitempty"`
 
 	Seed        uint64        `json:"seed"`
 	RouterCount int           `json:"router_count"`
@@ -76,7 +81,7 @@ func RunOnLab(ctx context.Context, m *inventory.Inventory, options Options, repo
 	if err != nil {
 		return nil, err
 	}
-	reporter.Printf("Seed %d: %d rollovers and %d faults", options.Seed, options.RolloverCount, faultCount)
+	reporter.Printf("Seed %d: %d faults", options.Seed, faultCount)
 	startedAt := time.Now()
 	step := reporter.Start("Rolling keys under failures", 0)
 	defer step.Abort()
@@ -90,12 +95,16 @@ func RunOnLab(ctx context.Context, m *inventory.Inventory, options Options, repo
 	}
 	rollovers := slices.DeleteFunc(slices.Clone(report.Rollovers), func(rollover api.Rollover) bool {
 		// A lab's CAs also roll keys by themselves, such as after a start.
-		return rollover.RequestedAt.Before(startedAt) || rollover.RevocationAcknowledgedAt.IsZero()
+		return rollover.RequestedAt.Before(startedAt) || rollover.RevocationAcknowledgedAt.IsZero() || rollover.Order != ""
 	})
-	return &Result{
+	result := &Result{
 		Passed: report.Passed, Scheduled: summarizeRollovers(rollovers, false), Emergency: summarizeRollovers(rollovers, true),
 		Seed: options.Seed, RouterCount: len(m.ListNodes(identity.RoleRouter)), FaultCount: faultCount, Audit: report,
-	}, nil
+	}
+	if options.IsFederationWide {
+		result.FederationWide, err = summarizeOrder(ctx, m, events.Events)
+	}
+	return result, err
 }
 
 func summarizeRollovers(rollovers []api.Rollover, isEmergency bool) Summary {
@@ -105,6 +114,10 @@ func summarizeRollovers(rollovers []api.Rollover, isEmergency bool) Summary {
 			seconds = append(seconds, rollover.RevocationAcknowledgedAt.Sub(rollover.RequestedAt).Seconds())
 		}
 	}
+	return summarizeTimes(seconds)
+}
+
+func summarizeTimes(seconds []float64) Summary {
 	if len(seconds) == 0 {
 		return Summary{}
 	}

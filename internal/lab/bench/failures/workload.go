@@ -52,9 +52,15 @@ func drawScenario(m *inventory.Inventory, options Options) (drawn *scenario.Scen
 	for _, index := range w.random.Perm(len(authorities))[:len(authorities)/2] {
 		isRolling[authorities[index].ASN] = true
 	}
-	w.addFaults(isRolling)
+	if !options.IsWithoutFaults {
+		w.addFaults(isRolling)
+	}
 	faultCount = len(w.events)
-	w.addRollovers(m.FilterNodes(func(node *inventory.Node) bool { return node.Signing && isRolling[node.ASN] }), options.RolloverCount)
+	if options.IsFederationWide {
+		w.addOrder()
+	} else {
+		w.addRollovers(m.FilterNodes(func(node *inventory.Node) bool { return node.Signing && isRolling[node.ASN] }), options.RolloverCount)
+	}
 	err = w.addChurn()
 	return &scenario.Scenario{CycleCount: scenario.MaxCycleCount, StopWhenIdle: true, NoRecovery: true, Events: w.events}, faultCount, err
 }

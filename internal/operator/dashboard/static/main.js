@@ -7,6 +7,7 @@ import { renderIslands } from "./islands.js";
 import { updateKeySigners } from "./key-search.js";
 import { renderRouterNames } from "./looking-glass.js";
 import { setRouters } from "./names.js";
+import { renderOrder } from "./order.js";
 import { showLinkedPanel, startPolling } from "./poller.js";
 import { renderRollovers } from "./rollovers.js";
 import { renderRouters } from "./routers.js";
@@ -70,8 +71,8 @@ function buildModel({ time, verdict, nodes, topology, history, ledger, unreporte
 function showSnapshot(snapshot) {
   const model = buildModel(snapshot);
   setRouters([...model.routers, ...model.unlistedRouters]);
-  for (const render of [renderVerdict, renderTotals, renderAlarms, renderRollovers, renderHistory, renderKeyAges, renderViewAges,
-    renderIslands, renderRouterNames, renderRouters, updateKeySigners]) {
+  for (const render of [renderVerdict, renderTotals, renderAlarms, renderOrder, renderRollovers, renderHistory, renderKeyAges,
+    renderViewAges, renderIslands, renderRouterNames, renderRouters, updateKeySigners]) {
     render(model);
   }
   setContent("connection", `Updated ${formatTime(snapshot.time).slice(11)} UTC`);

@@ -1,0 +1,150 @@
+package anchor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/authority/federation"
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+const alarmOrderOverdue = "order_overdue"
+
+// checkOrderRequest returns the time from input to its deadline.
+func checkOrderRequest(input api.OrderRequest, cycle model.Cycle) (time.Duration, error) {
+	seconds := cmp.Or(input.DurationSeconds, cycle.DefaultOrderDuration().Seconds())
+	switch {
+	case seconds < cycle.MinOrderDuration().Seconds() || seconds > ledger.MaxOrderDuration.Seconds():
+		return 0, httpapi.Errorf(http.StatusBadRequest, "the deadline is %g s after the request, expected from %s (two cycles) to %s",
+			seconds, cycle.MinOrderDuration(), ledger.MaxOrderDuration)
+	case len(input.Members) > ledger.MaxOrderMemberCount:
+		return 0, httpapi.Errorf(http.StatusBadRequest, "the order names %d members; the limit is %d",
+			len(input.Members), ledger.MaxOrderMemberCount)
+	case input.ID == "":
+		return 0, httpapi.Errorf(http.StatusBadRequest, "the order has no id")
+	}
+	return time.Duration(seconds * float64(time.Second)), ca.CheckJustification(input.Justification)
+}
+
+// handleOrder commits the one entry of a federation-wide emergency.
+func (a *anchorDaemon) handleOrder(request *http.Request, input api.OrderRequest) (api.OrderProgress, error) {
+	cycle := model.Cycle(a.Settings.Cycle)
+	duration, err := checkOrderRequest(input, cycle)
+	if err != nil {
+		return api.OrderProgress{}, err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), 2*ca.RecordTimeout)
+	defer cancel()
+	draft, err := a.readProgress(ctx, api.OrderQuery{IsDraft: true, Members: input.Members})
+	if err != nil {
+		return draft, err
+	}
+	for _, asn := range draft.Members {
+		if !a.getState().Members[asn].IsCertified() {
+			return draft, httpapi.Errorf(http.StatusBadRequest, "AS%d is not a certified member", asn)
+		}
+	}
+	draft.Deadline = draft.Time.Add(duration)
+	draft.SigningStopsAt = cycle.ComputeSigningStop(draft.Deadline)
+	if input.DryRun {
+		return draft, nil
+	}
+	if repeated, err := a.findRepeatedOrder(ctx, input, draft.Members, duration); err != nil || repeated.ID != "" {
+		return repeated, err
+	}
+	justification := input.ResolveAge(draft.Time)
+	entry := ledger.Entry{
+		Kind: ledger.KindReplacementOrdered, ID: input.ID, Members: draft.Members, OccurredAt: draft.Time, ExpiresAt: draft.Deadline,
+		Actor: httpapi.GetCaller(request).String(), Reason: justification.Reason, SuspectedAt: justification.SuspectedAt,
+	}
+	_, err = commitToLog(ctx, a.log, func(federation.State) []authority.Event { return []authority.Event{{Entry: entry}} })
+	if err != nil {
+		return draft, ca.ExplainCommitError(err)
+	}
+	a.Daemon.Logger.Info("federation-wide emergency ordered", "id", entry.ID, "deadline", entry.ExpiresAt, "actor", entry.Actor,
+		"reason", entry.Reason)
+	return a.readProgress(ctx, api.OrderQuery{ID: entry.ID})
+}
+
+// findRepeatedOrder returns the latest order if it has keys left and the same arguments as input, and otherwise one without an ID.
+func (a *anchorDaemon) findRepeatedOrder(
+	ctx context.Context, input api.OrderRequest, members []uint32, duration time.Duration,
+) (api.OrderProgress, error) {
+	latest, err := a.readProgress(ctx, api.OrderQuery{})
+	hasSameArguments := slices.Equal(latest.Members, members) && latest.Request.Reason == input.Reason &&
+		(input.SuspectedAt.IsZero() || latest.Request.SuspectedAt.Equal(input.SuspectedAt)) &&
+		(latest.Deadline.Sub(latest.Request.At)-duration).Abs() < time.Second
+	if err != nil || !hasSameArguments || latest.RemainingKeyCount == 0 || !latest.Time.Before(latest.Deadline) {
+		return api.OrderProgress{}, err
+	}
+	latest.IsRepeated = latest.ID != input.ID
+	return latest, nil
+}
+
+func (a *anchorDaemon) readProgress(ctx context.Context, query api.OrderQuery) (api.OrderProgress, error) {
+	progress, err := a.Repository.ReadOrderProgress(ctx, query)
+	switch {
+	case errors.Is(err, publication.ErrNoOrders):
+		return progress, httpapi.Errorf(http.StatusPreconditionFailed, "%w", err)
+	case err != nil:
+		return progress, httpapi.Errorf(http.StatusServiceUnavailable, "the repository does not answer; repeat the request: %w", err)
+	}
+	return progress, nil
+}
+
+// enforceOrders revokes the keys that an order has left at its deadline, until ctx ends. It keeps no state, so a successor continues it.
+func (a *anchorDaemon) enforceOrders(ctx context.Context) error {
+	a.Lease.WaitForLease(ctx)
+	for ctx.Err() == nil {
+		_, ledgerChanged := a.Ledger.WatchView()
+		delay := a.revokeOverdueKeys(ctx)
+		select {
+		case <-ledgerChanged:
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// revokeOverdueKeys returns the delay until its next call. The revocations stay out of the federation's log, which every CA copies.
+// Their records survive a recovery, and so does the order.
+func (a *anchorDaemon) revokeOverdueKeys(ctx context.Context) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, ca.RecordTimeout)
+	defer cancel()
+	cycle := model.Cycle(a.Settings.Cycle)
+	retryDelay := min(retryInterval, cycle.PollInterval())
+	overdue, err := a.Repository.ListOverdueKeys(ctx)
+	switch {
+	case errors.Is(err, publication.ErrNoLedger): // The replicas are of v0.3.0.
+		return time.Duration(cycle)
+	case err != nil: // The lease loop reports an unreachable repository.
+		return retryDelay
+	case len(overdue.Revocations) == 0:
+		a.Daemon.Alarms.Clear(alarmOrderOverdue)
+		return min(cmp.Or(overdue.NextDeadline, time.Duration(cycle)), time.Duration(cycle))
+	}
+	result, err := a.Repository.AppendEntries(ctx, overdue.Revocations...)
+	if refusal := cmp.Or(result.Refusals...); refusal != nil {
+		err = refusal
+	}
+	if err != nil {
+		a.Daemon.Alarms.Raise(alarmOrderOverdue, daemon.SeverityCritical,
+			fmt.Sprintf("the deadline of a federation-wide emergency has passed, and its remaining keys are not revoked: %v", err))
+		return retryDelay
+	}
+	a.Daemon.Logger.Info("overdue router keys revoked", "count", len(overdue.Revocations))
+	return 0
+}

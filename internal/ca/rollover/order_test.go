@@ -1,0 +1,131 @@
+package rollover
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+const orderedID = "order-r1"
+
+// orderHarness is a harness with a ledger.
+type orderHarness struct {
+	*harness
+	recorded *ledger.State
+	oldSKI   model.SKI
+	deadline time.Time
+}
+
+// newOrderHarness returns a harness whose ledger has an order that the machine has not seen.
+func newOrderHarness(t *testing.T) *orderHarness {
+	h := &orderHarness{harness: newHarness(t), recorded: &ledger.State{}}
+	h.recordEntries()
+	h.oldSKI, h.deadline = h.router.SigningSKI, h.now.Add(h.Policy.Cycle.DefaultOrderDuration())
+	h.recorded = h.recorded.ApplyEntries(
+		ledger.Entry{Kind: ledger.KindReplacementOrdered, ID: "order", Time: h.now, ExpiresAt: h.deadline, Actor: "federation"})
+	return h
+}
+
+func (h *orderHarness) recordEntries() {
+	entries := h.ListEntries(NewLedger(h.recorded, testASN))
+	h.recorded, _ = h.recorded.AppendEntries(ledger.Writer{Member: testASN, IsCA: true}, h.now, entries...)
+}
+
+func (h *orderHarness) followLedger() {
+	for range 3 {
+		h.ApplyLedger(NewLedger(h.recorded, testASN), h.now)
+		h.runSteps()
+		h.recordEntries()
+	}
+}
+
+func (h *orderHarness) runUntil(end time.Time) {
+	h.runFor(end.Sub(h.now), h.Policy.Cycle.PollInterval())
+}
+
+func TestOrderReplacesBothKeysOnce(t *testing.T) {
+	h := newOrderHarness(t)
+	oldStandby, oldDisk := h.GetStatus(h.now).StandbySKI, h.copyDisk()
+	h.followLedger()
+	h.checkPhase(orderedID, api.PhaseDone)
+	h.checkIdle()
+	h.checkPublished(h.oldSKI, false)
+	h.checkPublished(oldStandby, false)
+	assert.NotContains(t, h.router.History, oldStandby)
+	for _, disk := range [][]byte{h.copyDisk(), oldDisk, []byte("{}")} {
+		h.restartFrom(disk)
+		h.followLedger()
+		assert.Len(t, h.router.History, 2)
+	}
+}
+
+func TestOrderRevokesAKeyInUseOnlyAtItsDeadline(t *testing.T) {
+	for name, block := range map[string]func(*orderHarness){
+		"drain":       func(h *orderHarness) { h.blockedPhase = api.PhaseDrain },
+		"switch":      func(h *orderHarness) { h.blockedPhase = api.PhaseSwitch },
+		"unreachable": func(h *orderHarness) { h.unreachable = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newOrderHarness(t)
+			block(h)
+			h.followLedger()
+			h.runUntil(h.deadline.Add(-time.Second))
+			h.checkPublished(h.oldSKI, true)
+			assert.False(t, slices.ContainsFunc(h.ListGates(h.now), func(gate api.GateQuery) bool { return gate.Emergency || gate.Probe.Emergency }))
+			h.runUntil(h.deadline.Add(time.Second))
+			h.checkPublished(h.oldSKI, false)
+		})
+	}
+}
+
+func TestOrderRevokesTheKeyOfAStoppedRouterOnceItHasDrained(t *testing.T) {
+	h := newOrderHarness(t)
+	h.unreachable, h.router.SigningSKI = true, model.SKI{}
+	h.followLedger()
+	h.runFor(2*maxContactTimeout, time.Second)
+	h.checkPublished(h.oldSKI, false)
+}
+
+func TestRouterThatAnswersDuringAnOrderedDrainGetsAKeyBeforeTheRevocation(t *testing.T) {
+	h := newOrderHarness(t)
+	h.unreachable = true
+	h.followLedger()
+	h.runFor(2*maxContactTimeout, time.Second)
+	h.checkPhase(orderedID, api.PhaseDrain)
+	h.unreachable, h.blockedPhase = false, api.PhaseStage // A router of the island lacks the key, which must not hold it until the deadline.
+	h.runFor(2*h.Policy.Cycle.EmergencyStageTimeout(), time.Second)
+	assert.Equal(t, api.DrainComplete, h.GetRollover(orderedID, h.now).DrainResult)
+	h.checkPublished(h.oldSKI, false)
+	h.checkPublished(h.router.SigningSKI, true)
+}
+
+func TestOrderDoesNotDelayAnExpeditedEmergency(t *testing.T) {
+	for _, isOrderFirst := range []bool{false, true} {
+		h := newOrderHarness(t)
+		h.blockedPhase = api.PhaseSwitch
+		if isOrderFirst {
+			h.followLedger()
+		}
+		h.startRequest(api.RolloverRequest{Emergency: true})
+		h.followLedger()
+		h.runFor(time.Duration(h.Policy.Cycle), h.Policy.Cycle.PollInterval())
+		h.checkPublished(h.oldSKI, false)
+	}
+}
+
+func TestOrderKeepsASuspension(t *testing.T) {
+	h := newOrderHarness(t)
+	oldStandby := h.GetStatus(h.now).StandbySKI
+	h.Replacements.IsSuspended = true
+	h.followLedger()
+	require.True(t, h.Replacements.IsSuspended)
+	h.checkPublished(oldStandby, false)
+	assert.Len(t, h.router.History, 1)
+}

@@ -1,0 +1,68 @@
+package checker
+
+import (
+	"testing"
+
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+// addOrder orders the keys of member replaced, from second 50 until second 400. A cycle has 100 s.
+func (l *testLab) addOrder(member uint32) {
+	l.evidence.Orders = append(l.evidence.Orders,
+		ledger.Order{ID: "o", Request: ledger.Decision{At: makeTime(50)}, Deadline: makeTime(400), Members: []uint32{member}})
+}
+
+func TestOrderExemptsLessThanAnEmergency(t *testing.T) {
+	stopSigning := func(second int) func(*testLab) {
+		return func(l *testLab) {
+			l.addOrder(3)
+			l.stageNewKey()
+			l.addEvent(second, transition.KindSigningKey, transition.Event{})
+			l.addView(401, nil, l.ownKey)
+		}
+	}
+	runLogCases(t, []logCase{
+		{"revoked while in use", "P2: federation-wide emergency", func(l *testLab) {
+			l.addOrder(2)
+			l.revokeUsedKey(110).Emergency = true
+		}},
+		{"the same after a fault on the path", "emergency", func(l *testLab) {
+			l.addOrder(2)
+			l.addFault(60, 70, inventory.FaultRecord{ID: "pause", Type: faultPause, Nodes: []string{"router:r2"}})
+			l.revokeUsedKey(110).Emergency = true
+		}},
+		{"the signer does not stop before the deadline", "P2: federation-wide emergency", func(l *testLab) {
+			l.addOrder(2)
+			l.stageNewKey()
+			l.addView(401, nil, l.oldKey)
+			l.dropRoute(401, l.oldKey, model.RouteInvalid, transition.CauseKeyRemoved)
+		}},
+		{"signing stops in time", "emergency", stopSigning(350)},
+		{"signing stops early", "P2: stopped signing", stopSigning(340)},
+		{"key goes before the deadline", "P3: lacks key", func(l *testLab) {
+			l.addOrder(1)
+			l.stageNewKey()
+			l.addView(390, nil, l.originKey)
+			l.endAt = 395
+		}},
+		{"key outlasts the deadline", "P4: after the deadline of order o", func(l *testLab) {
+			l.addOrder(1)
+			l.stageNewKey()
+			l.addView(420, nil)
+		}},
+	})
+}
+
+func TestOrderedEmergencyMeetsTheOrdersDeadline(t *testing.T) {
+	finishAt := func(second int) func(*testLab) {
+		return func(l *testLab) {
+			l.addOrder(9)
+			r := l.finishEmergency(second, second+5)
+			r.Order, r.OrderDeadline = "o", makeTime(900)
+		}
+	}
+	runLogCases(t, []logCase{{"on time", "", finishAt(400)}, {"late", "P4: had not revoked", finishAt(403)}})
+}

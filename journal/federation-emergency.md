@@ -1,0 +1,58 @@
+# The federation-wide emergency
+
+## Problem
+
+A vendor's flaw exposes the keys of every member. In v0.3.0 the federation had to wake each member within the hour, or revoke keys one by one,
+which drops their routes. The target is 120 s for 2,500 networks and 3,600 signing routers, without a withdrawal for a member that answers.
+
+## What the order says
+
+| Option | Result |
+|---|---|
+| List the keys | 7,200 SKIs are 144 kB. Every CA copies the federation's log, so the replicas would send 360 MB: members × keys. Not built. |
+| Cover keys by the dates in their certificates | Survives a recovery, but trusts each member's clock and word. Not built. |
+| **Cover the keys that precede the entry in the ledger** | One entry of constant size. Chosen. |
+
+A recovery moves restored entries to later positions. Restored keys and orders are therefore compared by time, and a key that its router's
+emergency for this order precedes counts as a replacement, because a restored `key_certified` has only the second of its certificate.
+
+A CA keeps no state about an order. It starts an emergency for each router that has an unrevoked covered key, under an ID made of the order's
+and the router's name. A late start, a restore and a takeover thus need no code of their own. All routers of a member start in one pass of its
+event loop, so their keys are one publication and pass the stage gate together.
+
+## Why it is not 3,600 ordinary emergencies
+
+An ordinary emergency revokes a key after 5 s without an answer from its router, and after a drain of half a cycle or a stall. Under the load of every key
+rolling, those timeouts would drop routes of members that answer. It is also expedited: each awaited position wakes every cache's long-poll
+with the list of all awaited positions, its CA polls four times a second, and each revocation is also a signed request to the replicas. That is members × caches.
+
+An ordered emergency has the order's deadline as its only one, and takes the batched path of scheduled rollovers. An ordinary emergency still overtakes it.
+If the router does not answer, the key drains without a switch: a stopped router's key goes when its peers have dropped its routes,
+and a router that only its CA cannot reach keeps its key until the deadline. The stage keeps the emergency's 0.1 cycle, because the relay and pending routes cover
+a router that lacks the key. In an island of unknown extent the drain lasts 0.1 cycle; the two cycles of a scheduled stage and of its drain would pass the deadline.
+
+Two scans at the replicas grew with members × keys, and are gone: deriving records after an emergency visited every key, and each read by a cache
+after a write visited every entry to find the ended origins.
+
+## Stopping a router whose CA is down
+
+| Option | Result |
+|---|---|
+| A new RTR PDU with the order | The router cannot tell whether its key precedes the order, and v0.3.0 routers ignore it. |
+| A revocation record with a future time | Changes the merge order and every reader of records. |
+| **The cache shortens the key's expiry** | Routers of both releases already leave a key three cycles before its expiry. Chosen. |
+
+Replicas list the keys that are left from two cycles before the stop, when running CAs have finished, and renew the list by time and not per
+revocation. The list is one replica's word, so a cache keeps the expiry over two cycles ahead of its read: a lying replica can make the routers behind it send unsigned
+routes, but no fresh view loses a key.
+
+## Revoking at the deadline
+
+`key_revoked_by_federation` needs a signature per key in the federation's log, which every CA copies: members × keys again. The trust anchor instead
+appends ordinary `key_revoked` entries to the ledger alone, 512 per Raft entry. A v0.3.0 CA obeys those too. The records restore them after a recovery,
+and the trust anchor, which keeps no state either, would repeat them.
+
+## Naming the members that must act
+
+A lease has no time in the replicated state, and an idle CA asks the leader only every 30 s. But every CA keeps a long-poll on the ledger open at
+some replica, so the union of the replicas' open polls shows a killed CA at once. The order ends those polls, which shows a hung one 3 s later.
