@@ -45,7 +45,7 @@ func newRolloverStartCommand() *cobra.Command {
 	var request api.RolloverRequest
 	var wait, isDryRun bool
 	var all allRoutersOptions
-	command := newFleetCommand("start (ROUTER... | --all)", "Start a rollover of each router",
+	command := newFleetCommand("start ROUTER... | --all", "Start a rollover of each router",
 		func(command *cobra.Command, arguments []string) error {
 			return all.checkFlags(command, request, arguments)
 		},

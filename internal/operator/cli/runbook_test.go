@@ -11,7 +11,7 @@ import (
 // The operator of AS64501 runs each command of the runbook, and a neighbour's router shows the effect.
 func TestEmergencyRunbookContainsEachCase(t *testing.T) {
 	rows := regexp.MustCompile("(?m)^\\|.*`(pathseal [^`]+)` \\| .* \\|$").FindAllStringSubmatch(readManualPage(t, "emergency.md"), -1)
-	require.Len(t, rows, 5)
+	require.Len(t, rows, 6)
 	shell := startGuideFederation(t)
 	shell.Run(`
 export PATHSEAL_SERVER=127.0.3.10:8443 PATHSEAL_CREDENTIALS=$PWD/as64501/tls/operator
@@ -23,6 +23,7 @@ is_revoked() { has_output "^$1 .* revoked" pathseal key list kiruna; }
 `)
 	for index, checks := range []string{
 		`is_revoked $active; test $(find_key active) = $standby; wait_for_route valid; wait_for_key_count 4`,
+		`is_revoked $active; is_revoked $standby; wait_for_route valid; wait_for_key_count 4`,
 		`is_revoked $active; is_revoked $standby; wait_for_route valid; wait_for_key_count 4`,
 		`is_revoked $active; is_revoked $standby; wait_for_route unsigned; wait_for_key_count 2
 		pathseal rollover start kiruna --wait; wait_for_route valid`,
