@@ -148,6 +148,11 @@ func lacksKey(state model.RouteState) bool {
 	return state == model.RoutePending || state == model.RouteInvalid
 }
 
+// endsKeyWait reports whether a pending route has become usable. A view that brings its key and changes a ROA records the latter cause.
+func endsKeyWait(route *transition.Route) bool {
+	return route.PreviousState == model.RoutePending && route.State == model.RouteValid
+}
+
 // findCause classifies the KindRoute record that applyRecord was last given.
 func (c *logChecker) findCause(route *transition.Route) cause {
 	c.observeInjections(route)
@@ -166,7 +171,7 @@ func (c *logChecker) findCause(route *transition.Route) cause {
 		return cause{reason: peer.resetReason, peer: peer, needsReason: true}
 	case c.isInjected(route):
 		return cause{reason: ReasonForgery, needsReason: true}
-	case route.Cause == transition.CauseOrigin:
+	case route.Cause == transition.CauseOrigin && !endsKeyWait(route):
 		return cause{reason: c.explainOriginState(route), needsReason: true}
 	case route.Cause == transition.CausePolicy || route.Cause == transition.CauseNextHop:
 		return cause{reason: c.explainCommand(), needsReason: true}
