@@ -1,11 +1,13 @@
 package bgp
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,6 +42,8 @@ type Session struct {
 	sendHoldTime time.Duration
 	hasMarkers   bool
 	startedAt    time.Time
+	// activeAt is the time of the last recordActivity, relative to startedAt.
+	activeAt atomic.Int64
 
 	input  sessionInput
 	output sessionOutput
@@ -107,9 +111,7 @@ func startSession(h *handshake, sendHoldTime time.Duration) (*Session, error) {
 // reason is a *Notification. Only the first call has an effect.
 func (s *Session) Close(reason error) {
 	s.closeOnce.Do(func() {
-		if reason == nil {
-			reason = errSessionClosed
-		}
+		reason = cmp.Or(s.findStall(time.Since(s.startedAt)), reason, errSessionClosed)
 		s.err = reason
 		s.closedAt = time.Now()
 		close(s.done)

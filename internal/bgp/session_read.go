@@ -106,7 +106,7 @@ func (s *Session) fillBuffer() error {
 			s.setHoldDeadline()
 			continue
 		}
-		// Input that arrived while the caller was busy or the process was paused
+		// Input that arrived while the caller was busy or the process was briefly paused
 		// shows that the peer is alive.
 		hasRead := false
 		if err := s.socket.Control(func(descriptor uintptr) { hasRead = input.readSocket(descriptor) }); err != nil {

@@ -276,6 +276,23 @@ func TestHoldTimerExpiresForSilentPeer(t *testing.T) {
 	}
 }
 
+func TestSessionOfAStalledProcessEndsByItsHoldTimer(t *testing.T) {
+	for name, resume := range map[string]func(*Session){
+		"replaced": func(session *Session) { session.Close(errSessionReplaced) },
+		"write":    func(session *Session) { _ = session.Write(keepaliveMessage) },
+		"query":    func(session *Session) { session.HasHoldTimerExpired() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, session := newRawPeer(t, PeerConfig{HoldTime: time.Hour}, fullCapabilities).establishSession(t)
+			require.False(t, session.HasHoldTimerExpired())
+			session.activeAt.Add(-int64(time.Hour))
+			resume(session)
+			requireNotification(t, session.Err(), CodeHoldTimerExpired, 0)
+			require.False(t, AllowsGracefulRestart(session.Err()))
+		})
+	}
+}
+
 func TestHoldTimerIgnoresBusyReader(t *testing.T) {
 	t.Parallel()
 	sender, receiver := connectSessions(t, PeerConfig{HoldTime: minHoldTime})

@@ -2,6 +2,7 @@ package bgp
 
 import (
 	"context"
+	"math"
 	"net"
 	"sync"
 	"syscall"
@@ -74,6 +75,7 @@ func (s *Session) writeData(data []byte, isMarked bool) error {
 // in one system call. The caller holds writeMutex.
 func (s *Session) writeLocked(data []byte, isMarked bool) error {
 	out := &s.output
+	s.recordActivity()
 	out.stateMutex.Lock()
 	out.collectAcknowledgements()
 	out.startedBytes += uint64(len(out.control) + len(data))
@@ -163,6 +165,7 @@ func (s *Session) TryWrite(data []byte) (isAccepted bool) {
 // to the control writer. The caller holds both mutexes.
 func (s *Session) writeWithoutBlocking(data []byte) {
 	out := &s.output
+	s.recordActivity()
 	count := 0
 	// The control writer retries after any error, and reports it.
 	_ = s.socket.Control(func(descriptor uintptr) { count, _ = host.TransferBytes(syscall.SYS_WRITE, descriptor, data) })
@@ -188,11 +191,19 @@ func (out *sessionOutput) recordAcknowledgement(network roundTripTimes) {
 // acknowledgements and the final NOTIFICATION.
 func (s *Session) runControlWriter() {
 	defer close(s.controlStopped)
-	var keepalives <-chan time.Time
+	keepalives := make(chan struct{}, 1)
+	var timer *time.Timer
+	timer = time.AfterFunc(math.MaxInt64, func() {
+		if s.recordActivity(); s.Err() == nil {
+			timer.Reset(s.HoldTime / 3)
+			notify.Send(keepalives)
+		}
+	})
+	defer timer.Stop()
 	var keepaliveAt time.Time
 	scheduleKeepalive := func() {
 		if keepaliveAt = time.Now(); s.HoldTime > 0 {
-			keepalives = time.After(s.HoldTime / 3)
+			timer.Reset(s.HoldTime / 3)
 		}
 	}
 	scheduleKeepalive()

@@ -44,6 +44,8 @@ type peer struct {
 
 	// sessions is replaced in the transaction that adds or removes a sender, so a transaction sees no freed one.
 	sessions atomic.Pointer[sessionHistory]
+	// servedLink outlasts sessionHistory.link until the session's routes have been withdrawn or retained.
+	servedLink atomic.Pointer[link]
 	// isRemoved leaves the withdrawal of the routes to the reload that removes the peer.
 	isRemoved atomic.Bool
 	// refusedUntil is a value of clock.Now.
@@ -135,9 +137,12 @@ func (p *peer) Serve(session *bgp.Session) error {
 	if err != nil {
 		return err
 	}
+	p.servedLink.Store(current)
+	defer p.servedLink.Store(nil)
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		current.waitForMissingKeys()
+		p.router.peers.waitForExpiredSessions(session.Done())
 		if current.waitUntilAdvertising() {
 			current.sender.Run(current.getEndOfRIBGate())
 		}

@@ -48,6 +48,18 @@ func (s *peerSet) listBGPsecLinks() []*link {
 	return slices.DeleteFunc(s.listLinks(), func(current *link) bool { return !current.sender.SendsBGPsec() && !current.receivesBGPsec() })
 }
 
+// waitForExpiredSessions returns once the table has no route of a session that did not outlast a pause of this process.
+func (s *peerSet) waitForExpiredSessions(cancel <-chan struct{}) {
+	for _, p := range s.listPeers() {
+		if served := p.servedLink.Load(); served != nil && served.session.HasHoldTimerExpired() {
+			select {
+			case <-served.ended:
+			case <-cancel:
+			}
+		}
+	}
+}
+
 func (s *peerSet) isStopping() bool { return s.stopping.Load() }
 
 func (s *peerSet) addPeers(added []*peer) { s.current.Store(new(slices.Concat(s.listPeers(), added))) }

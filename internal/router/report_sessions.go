@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -13,8 +14,9 @@ import (
 // endedSession is a peer's last BGPsec session.
 type endedSession struct {
 	reporterID uint64
-	// endedAt is a value of clock.Now.
-	endedAt time.Duration
+	isRelay    bool
+	// endedAt and peerEndsAt, until which the peer may not have noticed the end, are values of clock.Now.
+	endedAt, peerEndsAt time.Duration
 }
 
 // carriesBGPsec is false for a nil link.
@@ -27,7 +29,14 @@ func (l *link) describeEnd(previous *endedSession) *endedSession {
 	if !l.carriesBGPsec() {
 		return previous
 	}
-	return &endedSession{l.session.Remote.ReporterID, clock.Now()}
+	now := clock.Now()
+	ended := &endedSession{l.session.Remote.ReporterID, l.session.Features.Has(bgp.FeatureRelay), now, now}
+	if l.session.HasHoldTimerExpired() {
+		// The peer's hold timer may have started a keepalive interval later, and it uses the session's routes until then.
+		ended.peerEndsAt += l.session.HoldTime / 3
+		time.AfterFunc(l.session.HoldTime/3, func() { notify.Send(l.peer.router.signals.report) })
+	}
+	return ended
 }
 
 // addSessions adds the BGPsec sessions from which the repository derives the islands.
@@ -38,15 +47,20 @@ func (r *router) addSessions(details *api.RouterDetails) {
 			isRetained[id] = false
 		}
 	}
+	addEstablished := func(id uint64, hasRelay bool) {
+		wasRelay, isListed := isRelay[id]
+		isRelay[id] = hasRelay && (wasRelay || !isListed)
+	}
 	for _, p := range r.peers.listPeers() {
 		history := p.sessions.Load()
 		if current := history.link; current.carriesBGPsec() {
 			details.HoldTime = max(details.HoldTime, current.session.HoldTime)
-			id := current.session.Remote.ReporterID
-			wasRelay, isListed := isRelay[id]
-			isRelay[id] = current.session.Features.Has(bgp.FeatureRelay) && (wasRelay || !isListed)
+			addEstablished(current.session.Remote.ReporterID, current.session.Features.Has(bgp.FeatureRelay))
 		}
 		if ended := history.lastBGPsec; ended != nil {
+			if history.link == nil && clock.Now() < ended.peerEndsAt {
+				addEstablished(ended.reporterID, ended.isRelay)
+			}
 			if isRetaining := p.receiver.IsRetaining(); isRetaining || r.isLingering(ended.endedAt) {
 				isRetained[ended.reporterID] = isRetained[ended.reporterID] || isRetaining
 			}

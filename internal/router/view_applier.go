@@ -128,6 +128,7 @@ func (a *viewApplier) applyView(ctx context.Context, next *view.View, origins *v
 func (a *viewApplier) waitForReceivedInput(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, a.cycle.InputBarrierTimeout())
 	defer cancel()
+	a.peers.waitForExpiredSessions(ctx.Done())
 	a.revalidations.waitUntilFinished(ctx)
 	a.delayed.waitUntilFinished(ctx)
 	var group sync.WaitGroup

@@ -62,22 +62,9 @@ func (c *logChecker) evaluateRetirement(route *transition.Route) Reason {
 		if reason := c.explainStalledDrain(k, route.Hops); reason != ReasonNone {
 			return reason
 		}
-		if k != nil && route.State == model.RouteRetired && c.hadLeftIsland(k) {
-			return ReasonNone // The label changes, and nothing that follows from it is exempt.
-		}
 	}
 	c.addViolation(P2, "route from %s is retired: a scheduled rollover revoked a key while it was in use", route.Peer)
 	return ReasonNone
-}
-
-// hadLeftIsland reports whether, at the end of the drain of k, a pause or partition of this router had lasted
-// long enough to end its sessions. A hold timer starts at the last KEEPALIVE, up to a third of the hold time before the fault.
-func (c *logChecker) hadLeftIsland(k *key) bool {
-	signer, revokedAt := c.routers[k.router], k.revocation.requestedAt
-	return signer != nil && c.hasFault(revokedAt.Add(-c.getBurstGap()), revokedAt, func(f *fault) bool {
-		return f.Type != faultCrash && f.includes[c.router.ID] && f.cutsConnection(c.router.ID, signer.ID, scopeAll) &&
-			revokedAt.Add(c.clockSkew).Sub(f.Start) >= c.inventory.HoldTime.Duration()*2/3
-	})
 }
 
 // wasSilentDuringDrain reports whether router was cut off long enough for the drain of k to skip it.

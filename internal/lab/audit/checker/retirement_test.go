@@ -150,7 +150,7 @@ func TestOnlyAStaleViewAsOldAsAManifestMayLackAKey(t *testing.T) {
 	})
 }
 
-func TestRouterWhoseSessionsEndedMayOnlyRelabelItsRoutes(t *testing.T) {
+func TestShortPauseOrPartitionExemptsNoRetiredRoute(t *testing.T) {
 	isStart := func(event api.KeyEvent) bool { return event.Type == api.EventRolloverStarted }
 	// stopRouter applies a fault of faultType to node from start until end, and retires r3's route at second 311.
 	stopRouter := func(faultType, node string, start, end int) func(*testLab) {
@@ -162,22 +162,10 @@ func TestRouterWhoseSessionsEndedMayOnlyRelabelItsRoutes(t *testing.T) {
 	}
 	pauseRouter := stopRouter(faultPause, "router:r3", 290, 311)
 	runLogCases(t, []logCase{
-		{"paused", "", pauseRouter},
-		{"partitioned", "", stopRouter(faultPartition, "router:r3", 290, 311)},
+		{"paused", "P2: while it was in use", pauseRouter},
+		{"partitioned", "P2: while it was in use", stopRouter(faultPartition, "router:r3", 290, 311)},
 		{"within the hold time", "P2: while it was in use", stopRouter(faultPause, "router:r3", 307, 311)},
 		{"back before the revocation", "P2: while it was in use", stopRouter(faultPause, "router:r3", 250, 280)},
 		{"its peer was paused", "P2: while it was in use", stopRouter(faultPause, "router:r2", 290, 311)},
-		{"lost afterwards", "P2: while it was in use", func(l *testLab) {
-			pauseRouter(l)
-			l.dropRoute(312, l.oldKey, model.RouteInvalid, transition.CauseKeyRemoved)
-		}},
-		{"best route changes", "P2: best route changed", func(l *testLab) {
-			pauseRouter(l)
-			l.addBest(311, model.RouteRetired)
-		}},
-		{"downgraded", "P2: while it was in use", func(l *testLab) {
-			pauseRouter(l)
-			l.logs["r3"][len(l.logs["r3"])-1].Route.State = model.RouteUnsigned
-		}},
 	})
 }
