@@ -2,19 +2,20 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/api"
-	"pathseal.example/pathseal/internal/node/identity"
 )
 
 const orderPollInterval = time.Second
 
 // planOrder plans a federation-wide emergency, which finishes when its last key is revoked.
 func (r *runner) planOrder(e *eventRun) error {
-	anchor, err := r.lab.GetCA(identity.FederationASN)
+	anchor, err := r.lab.GetNode(inventory.TrustAnchorID)
 	id := fmt.Sprintf("%s%d", r.id, len(r.events))
 	request := api.OrderRequest{ID: id, Justification: api.Justification{Reason: "scenario event " + id}}
 	e.execute = func(ctx context.Context) error {
@@ -41,4 +42,17 @@ func (r *runner) planOrder(e *eventRun) error {
 		return nil
 	}
 	return err
+}
+
+// FetchLatestOrder returns the progress of the lab's latest federation-wide emergency, or an error if none has covered a key.
+func FetchLatestOrder(ctx context.Context, lab *inventory.Inventory) (progress api.OrderProgress, err error) {
+	repository, err := lab.OpenRepository()
+	if err != nil {
+		return progress, err
+	}
+	defer repository.Close()
+	if progress, err = repository.ReadOrderProgress(ctx, api.OrderQuery{}); err == nil && progress.KeyCount == 0 {
+		err = errors.New("the ledger has no order that covers a key")
+	}
+	return progress, err
 }

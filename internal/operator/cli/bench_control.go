@@ -44,7 +44,7 @@ func newBenchControlCommand() *cobra.Command {
 	flags.IntVar(&options.HistoryYears, "history-years", 0, "start with a ledger of `N` years of rollovers")
 	flags.DurationVar(&options.IdleDuration, "idle", time.Minute, "how long to measure the idle load")
 	flags.IntVar(&options.RolloverCount, "rollovers", 5, "number of scheduled rollovers, and of emergencies")
-	flags.StringSliceVar(&options.Skipped, "skip", nil, "leave out the `PHASES` all-keys, restarts or both")
+	flags.StringSliceVar(&options.Skipped, "skip", nil, "leave out the `PHASES` all-keys, order or restarts")
 	flags.StringVar(&options.ProfileDirectory, "profile-directory", "", "write CPU and heap profiles to `DIR`")
 	flags.BoolVar(&options.Force, "force", false, "start even if the memory estimate exceeds the available memory")
 	return command
@@ -71,6 +71,7 @@ func formatControlResult(output *textOutput, result *control.Result) {
 	addRollovers("scheduled", result.Scheduled)
 	addRollovers("emergency", result.Emergency)
 	addRollovers("all keys at once", result.AllKeys)
+	addRollovers("federation-wide emergency", result.Order)
 	if r := result.Restarts; r != (control.Restarts{}) {
 		output.addLine("")
 		output.addLine("A follower restarts in %.1f s, with %s.", r.ReplicaSeconds, lab.FormatBytes(r.ReplicaRSSBytes))

@@ -20,6 +20,7 @@ import (
 // The phases that Options.Skipped can name.
 const (
 	phaseAllKeys  = "all-keys"
+	phaseOrder    = "order"
 	phaseRestarts = "restarts"
 )
 
@@ -32,7 +33,7 @@ type Options struct {
 	IdleDuration time.Duration
 	// RolloverCount rollovers of each kind run in turn. It must be positive.
 	RolloverCount int
-	// Skipped may list "all-keys" and "restarts".
+	// Skipped may list "all-keys", "order" and "restarts".
 	Skipped []string
 	// ProfileDirectory, if set, gets CPU and heap profiles.
 	ProfileDirectory string
@@ -56,6 +57,8 @@ type Result struct {
 	Emergency Rollovers `json:"emergency"`
 	// AllKeys is a scheduled rollover of every key at once.
 	AllKeys Rollovers `json:"all_keys,omitzero"`
+	// Order is a federation-wide emergency. Its IncompleteCount counts the keys that were revoked only at the deadline.
+	Order Rollovers `json:"order,omitzero"`
 	// Footprints is taken after Emergency.
 	Footprints map[Group]Footprint `json:"footprints"`
 	Restarts   Restarts            `json:"restarts,omitzero"`
@@ -103,8 +106,8 @@ type benchmark struct {
 // Run measures a temporary lab with the default timers. Its processes have exited when it returns.
 func Run(ctx context.Context, options Options, reporter *progress.Reporter) (*Result, error) {
 	for _, name := range options.Skipped {
-		if name != phaseAllKeys && name != phaseRestarts {
-			return nil, config.InputErrorf("--skip %q is invalid: expected %s or %s", name, phaseAllKeys, phaseRestarts)
+		if name != phaseAllKeys && name != phaseOrder && name != phaseRestarts {
+			return nil, config.InputErrorf("--skip %q is invalid: expected %s, %s or %s", name, phaseAllKeys, phaseOrder, phaseRestarts)
 		}
 	}
 	b := &benchmark{options: options, reporter: reporter, result: &Result{Seed: options.Seed, Scale: options.Scale}}
@@ -153,7 +156,11 @@ func (b *benchmark) runPhases(ctx context.Context) (err error) {
 	if !slices.Contains(b.options.Skipped, phaseAllKeys) {
 		result.AllKeys, err = b.measureRollovers(ctx, "all_keys", [][]*inventory.Node{m.ListNodes(identity.RoleRouter)}, false)
 	}
-	result.Passed = result.Scheduled.IncompleteCount+result.Emergency.IncompleteCount+result.AllKeys.IncompleteCount == 0
+	if err == nil && !slices.Contains(b.options.Skipped, phaseOrder) {
+		result.Order, err = b.measureOrder(ctx)
+	}
+	result.Passed = result.Scheduled.IncompleteCount+result.Emergency.IncompleteCount+result.AllKeys.IncompleteCount+
+		result.Order.IncompleteCount == 0
 	return err
 }
 

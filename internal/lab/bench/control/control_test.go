@@ -28,6 +28,7 @@ func TestBenchmarkMeasuresEveryPhaseWithHistory(t *testing.T) {
 	assert.Greater(t, result.Footprints[groupFederationCache].SocketCount, result.RouterCount, "every router has a session")
 	assert.Positive(t, result.Scheduled.MedianSeconds)
 	assert.Positive(t, result.Emergency.MedianSeconds)
+	assert.Positive(t, result.Order.MedianSeconds)
 	assert.Positive(t, result.Restarts.ReplicaRSSBytes)
 	assert.Positive(t, result.Restarts.TermCount)
 	assert.Positive(t, result.Restarts.MaxSocketCount)

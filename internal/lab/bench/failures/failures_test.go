@@ -46,6 +46,21 @@ func describeRole(event scenario.Event, node *inventory.Node) string {
 	return string(node.Role)
 }
 
+func TestBenchmarkTimesAFederationWideEmergencyAndPassesTheAudit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts a lab")
+	}
+	m := labtest.Start(t, "--preset", "small", "--prefixes", "200", "--cycle", "10s")
+	var result Result
+	labtest.RunJSON(t, &result, "bench", "failures", "--lab", m.Directory, "--seed", "1", "--federation-wide", "--duration", "2s")
+	require.True(t, result.Passed)
+	order := result.FederationWide
+	require.Equal(t, 2*len(m.FilterNodes(func(node *inventory.Node) bool { return node.Signing })), order.KeyCount)
+	require.Zero(t, order.RemainingKeyCount)
+	require.Less(t, order.Answering.Count, order.All.Count)
+	require.Positive(t, order.Answering.MedianSeconds)
+}
+
 func TestBenchmarkTimesEveryRolloverAndPassesTheAudit(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a lab")

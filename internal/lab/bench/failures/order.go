@@ -50,12 +50,7 @@ func listFailedMembers(m *inventory.Inventory, events []scenario.Event) map[uint
 }
 
 func summarizeOrder(ctx context.Context, m *inventory.Inventory, events []scenario.Event) (*OrderSummary, error) {
-	repository, err := m.OpenRepository()
-	if err != nil {
-		return nil, err
-	}
-	defer repository.Close()
-	progress, err := repository.ReadOrderProgress(ctx, api.OrderQuery{})
+	progress, err := scenario.FetchLatestOrder(ctx, m)
 	isFailed := listFailedMembers(m, events)
 	var answering, all []float64
 	for _, member := range progress.Progress {
