@@ -21,6 +21,9 @@ import (
 )
 
 func TestInvalidRouteUnderTheOldKeyHoldsNoGate(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startStar(t, false)
 	announcement := forge.Announcement{
 		Prefix: bgp.PrefixFrom(netip.MustParsePrefix("198.51.100.0/24")), IsSigned: true, NextHop: netip.MustParseAddr("192.0.2.1"),
@@ -70,6 +73,9 @@ func TestStalledPeerHoldsNoGateOfAKeyThatItWasNeverSent(t *testing.T) {
 
 // c's only cache forwards its reports but validates nothing, because it has the TAL of another lab.
 func TestRouterWithoutViewDoesNotHoldTheStageGate(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startStar(t, false)
 	other := initLab(t, true)
 	restartRouter, restartCache := star.crashNode("router:c"), star.crashNode("cache:64502")
@@ -86,6 +92,9 @@ func TestRouterWithoutViewDoesNotHoldTheStageGate(t *testing.T) {
 }
 
 func TestSilentRouterIsSkippedInSpiteOfRepeatedElections(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startStar(t, false)
 	star.cutOffRouters("router:c")
 	finished := make(chan struct{})

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/node/config"
 )
 
@@ -113,11 +115,7 @@ func (a *portAllocator) allocateAddress(host string) string {
 			continue
 		}
 		a.isTried[address] = true
-		listener, err := net.Listen("tcp", GetListenAddress(address))
-		if err == nil {
-			_ = listener.Close()
-		}
-		if !errors.Is(err, syscall.EADDRINUSE) {
+		if !isAddressInUse(GetListenAddress(address)) {
 			return address
 		}
 	}
@@ -127,6 +125,14 @@ func (a *portAllocator) allocateAddress(host string) string {
 	}
 	a.isExhausted = true
 	return net.JoinHostPort(host, "0")
+}
+
+func isAddressInUse(address string) bool {
+	listener, err := host.Listen(context.Background(), address)
+	if err == nil {
+		_ = listener.Close()
+	}
+	return errors.Is(err, syscall.EADDRINUSE)
 }
 
 func (a *portAllocator) checkCapacity() error {

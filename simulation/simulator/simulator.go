@@ -39,6 +39,11 @@ type Executable string
 
 // Build compiles the simulator into outputDirectory. replacements maps source files to the files that replace them.
 func Build(outputDirectory string, replacements map[string]string) (Executable, error) {
+	return BuildTests("pathseal.example/pathseal/simulation/simulator", outputDirectory, replacements)
+}
+
+// BuildTests is Build for the tests of the package at packagePath.
+func BuildTests(packagePath, outputDirectory string, replacements map[string]string) (Executable, error) {
 	goRoot, err := exec.Command("go", "env", "GOROOT").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env GOROOT: %w", err)
@@ -53,8 +58,7 @@ func Build(outputDirectory string, replacements map[string]string) (Executable, 
 	if err := errors.Join(err, os.WriteFile(overlayPath, text, 0o644)); err != nil {
 		return "", err
 	}
-	command := exec.Command("go", "test", "-c", "-vet=off", "-tags", "simulator", "-overlay", overlayPath, "-o", path,
-		"pathseal.example/pathseal/simulation/simulator")
+	command := exec.Command("go", "test", "-c", "-vet=off", "-tags", "simulator", "-overlay", overlayPath, "-o", path, packagePath)
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build the simulator: %w\n%s", err, output)

@@ -242,6 +242,9 @@ func (c *connection) SetKeepAliveConfig(config net.KeepAliveConfig) error {
 	return nil
 }
 
+// SetLinger has no effect: Close always sends a FIN.
+func (c *connection) SetLinger(int) error { return nil }
+
 func (c *connection) LocalAddr() net.Addr { return c.local }
 
 func (c *connection) RemoteAddr() net.Addr { return c.remote }

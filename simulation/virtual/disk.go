@@ -118,7 +118,7 @@ func (d *disk) discardUnflushedWrites() error {
 
 // releaseLocks unlocks every open file in the two directories. The descriptors of a killed process stay open.
 func (d *disk) releaseLocks() {
-	if d.directory == "" {
+	if d.directory+d.keyDirectory == "" {
 		return
 	}
 	entries, _ := os.ReadDir("/proc/self/fd") // Otherwise the next process reports the lock.

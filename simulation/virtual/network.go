@@ -25,7 +25,6 @@ const (
 	// connectTimeout is that of Linux with the default tcp_syn_retries.
 	connectTimeout        = 127 * time.Second
 	retransmissionTimeout = time.Second
-	maxLatency            = 20 * time.Millisecond
 )
 
 // Route is where a dialled address leads.
@@ -85,7 +84,8 @@ func listByDescriptor(connections map[uintptr]*connection) (sorted []*connection
 
 // getLatency returns the one-way delay between two machines, which is constant and symmetric.
 func getLatency(a, b *Machine) time.Duration {
-	return time.Millisecond + time.Duration(crc32.ChecksumIEEE([]byte(min(a.Name, b.Name)+max(a.Name, b.Name))))%maxLatency
+	checksum := crc32.ChecksumIEEE([]byte(min(a.Name, b.Name) + max(a.Name, b.Name)))
+	return a.world.MinLatency + time.Duration(checksum)%(a.world.MaxLatency-a.world.MinLatency)
 }
 
 // Dial implements host.Host.
@@ -93,7 +93,9 @@ func (w *World) Dial(ctx context.Context, dialer *net.Dialer, address string) (h
 	newError := func(cause error) error { return &net.OpError{Op: "dial", Net: "tcp", Err: cause} }
 	caller := getCaller()
 	route, hasRoute := w.Routes[address]
-	if !hasRoute {
+	if l := w.listeners[address]; !hasRoute && l != nil {
+		route = Route{Machine: l.process.machine, Address: address}
+	} else if !hasRoute {
 		return nil, newError(os.NewSyscallError("connect", syscall.ECONNREFUSED))
 	}
 	outbound, inbound := Flow{caller.machine, route.Machine, address}, Flow{route.Machine, caller.machine, address}
@@ -115,7 +117,7 @@ func (w *World) Dial(ctx context.Context, dialer *net.Dialer, address string) (h
 	client, server := w.newConnection(caller, outbound, latency), w.newConnection(l.process, inbound, latency)
 	client.peer, server.peer = server, client
 	client.hasKeepAlive, server.hasKeepAlive = dialer.KeepAlive >= 0, l.hasKeepAlive
-	client.local, client.remote = &net.TCPAddr{IP: l.address.IP, Port: 32768 + int(client.descriptor%28000)}, l.address
+	client.local, client.remote = &net.TCPAddr{IP: l.address.IP, Port: int(getEphemeralPort(client.descriptor))}, l.address
 	server.local, server.remote = l.address, client.local
 	if route.SourceIP != "" {
 		server.remote = &net.TCPAddr{IP: net.ParseIP(route.SourceIP), Port: client.local.Port}
@@ -127,6 +129,8 @@ func (w *World) Dial(ctx context.Context, dialer *net.Dialer, address string) (h
 	l.changed.Broadcast()
 	return client, nil
 }
+
+func getEphemeralPort(descriptor uintptr) uint16 { return uint16(32768 + descriptor%28000) }
 
 // noLock is the sync.Locker of a sync.Cond.
 type noLock struct{}
@@ -145,6 +149,10 @@ type listener struct {
 // Listen implements host.Host.
 func (w *World) Listen(_ context.Context, config *net.ListenConfig, address string) (host.Listener, error) {
 	endpoint, err := netip.ParseAddrPort(address)
+	if err == nil && endpoint.Port() == 0 {
+		w.lastDescriptor++
+		endpoint = netip.AddrPortFrom(endpoint.Addr(), getEphemeralPort(w.lastDescriptor))
+	}
 	if err != nil {
 		return nil, err
 	} else if w.listeners[endpoint.String()] != nil {
@@ -207,5 +215,9 @@ func (w *World) GetQueueLength(descriptor int, request uint) (uint32, error) {
 func (w *World) GetTCPInfo(descriptor int) (*unix.TCPInfo, error) {
 	c := w.connections[uintptr(descriptor)]
 	roundTripTime := uint32(2 * c.latency.Microseconds())
-	return &unix.TCPInfo{Rtt: roundTripTime, Min_rtt: roundTripTime, Bytes_acked: c.deliveredBytes}, nil
+	info := &unix.TCPInfo{State: unix.BPF_TCP_ESTABLISHED, Rtt: roundTripTime, Min_rtt: roundTripTime, Bytes_acked: c.deliveredBytes}
+	if c.hasReceivedFIN || c.hasReceivedRST {
+		info.State = unix.BPF_TCP_CLOSE_WAIT
+	}
+	return info, nil
 }

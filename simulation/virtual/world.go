@@ -4,6 +4,7 @@ package virtual
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -19,14 +20,17 @@ import (
 const (
 	initialUptime = 30 * 24 * time.Hour
 	// minGarbageBytes is how much may be allocated between two collections, unless the live heap is larger.
-	minGarbageBytes = 256 << 20
-	heapCheckPeriod = 10 * time.Second
+	minGarbageBytes = 96 << 20
+	heapCheckPeriod = time.Second
 )
 
 // World is a host.Host that serves each caller as a process of one of its machines.
 type World struct {
 	// Routes maps each address that processes dial to its destination.
+	// An address without a route leads to the process that listens on it.
 	Routes map[string]Route
+	// MinLatency and MaxLatency bound the one-way delay between two machines.
+	MinLatency, MaxLatency time.Duration
 
 	startedAt      time.Time
 	listeners      map[string]*listener
@@ -42,7 +46,7 @@ func NewWorld(seed uint64) *World {
 	go collectGarbage()
 	return &World{
 		Routes: map[string]Route{}, startedAt: time.Now(), listeners: map[string]*listener{}, connections: map[uintptr]*connection{},
-		lastDescriptor: firstDescriptor,
+		lastDescriptor: firstDescriptor, MinLatency: time.Millisecond, MaxLatency: 21 * time.Millisecond,
 	}
 }
 
@@ -63,6 +67,8 @@ type Machine struct {
 	Name string
 	// WallClockOffset is added to the wall clock of the machine's processes. It may change at any time.
 	WallClockOffset time.Duration
+	// Log is the standard error of the machine's processes.
+	Log io.Writer
 
 	world     *World
 	disk      *disk
@@ -74,7 +80,7 @@ type Machine struct {
 // NewMachine returns a running machine. A power loss affects the files in dataDirectory. Its processes
 // may also lock the files in keyDirectory. Both may be empty.
 func (w *World) NewMachine(name, dataDirectory, keyDirectory string) *Machine {
-	return &Machine{Name: name, world: w, disk: &disk{directory: dataDirectory, keyDirectory: keyDirectory}}
+	return &Machine{Name: name, Log: os.Stderr, world: w, disk: &disk{directory: dataDirectory, keyDirectory: keyDirectory}}
 }
 
 // PowerOff ends the processes without a word to their peers, and discards every write that was not flushed.
@@ -126,6 +132,9 @@ func (*World) SyncFile(file *os.File) error {
 	_ = os.Chtimes(file.Name(), time.Time{}, time.Now()) // Daemons poll modification times, which must be virtual too.
 	return getCaller().machine.disk.flushFile(file)
 }
+
+// GetStandardError implements host.Host.
+func (*World) GetStandardError() io.Writer { return getCaller().machine.Log }
 
 // Executor is a background.Executor that works on the calling goroutine, and shares no slots between routers.
 type Executor struct{}

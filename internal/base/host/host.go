@@ -4,6 +4,7 @@ package host
 
 import (
 	"context"
+	"io"
 	"net"
 	"os"
 	"syscall"
@@ -17,6 +18,7 @@ type Conn interface {
 	net.Conn
 	syscall.Conn
 	CloseWrite() error
+	SetLinger(seconds int) error
 	SetKeepAliveConfig(net.KeepAliveConfig) error
 }
 
@@ -37,6 +39,7 @@ type Host interface {
 	ReadBootClock() time.Duration
 	ReadBootID() ([]byte, error)
 	SyncFile(file *os.File) error
+	GetStandardError() io.Writer
 }
 
 var current Host = linux{}
@@ -85,3 +88,6 @@ func ReadBootID() ([]byte, error) { return current.ReadBootID() }
 
 // SyncFile flushes the content of a file, or the entries of a directory, to stable storage.
 func SyncFile(file *os.File) error { return current.SyncFile(file) }
+
+// GetStandardError returns the file to which the process writes its log.
+func GetStandardError() io.Writer { return current.GetStandardError() }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"io"
 	"net"
 	"os"
 	"syscall"
@@ -72,6 +73,8 @@ func (linux) ReadBootClock() time.Duration { return ReadKernelClock(unix.CLOCK_B
 func (linux) ReadBootID() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") }
 
 func (linux) SyncFile(file *os.File) error { return file.Sync() }
+
+func (linux) GetStandardError() io.Writer { return os.Stderr }
 
 // ReadKernelClock returns the kernel's clock with clockID, whichever Host is installed.
 func ReadKernelClock(clockID int32) time.Duration {

@@ -2,7 +2,6 @@
 package labtest
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,9 +9,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/supervisor"
 )
@@ -25,6 +28,9 @@ var binaryDirectory string
 var buildBinary = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv(binaryVariable); path != "" {
 		return path, nil
+	}
+	if virtualHost != nil {
+		return "", errors.New("a test on virtual time cannot run the real binary")
 	}
 	if binaryDirectory == "" {
 		return "", errors.New("TestMain must call labtest.Main")
@@ -44,6 +50,9 @@ func BuildBinary(path string, flags ...string) error {
 
 // Main runs a package's tests and removes the binary that they built. Call it from TestMain.
 func Main(m *testing.M) {
+	if virtualHost != nil {
+		virtualHost.RunTests(m, getSeed())
+	}
 	var err error
 	binaryDirectory, err = os.MkdirTemp("", "pathseal-test-")
 	if err != nil {
@@ -72,18 +81,7 @@ type Result struct {
 // RunCommand runs pathseal with arguments.
 func RunCommand(t testing.TB, arguments ...string) Result {
 	t.Helper()
-	return runBinary(t, GetBinary(t), arguments...)
-}
-
-func runBinary(t testing.TB, binary string, arguments ...string) Result {
-	t.Helper()
-	var stdout, stderr bytes.Buffer
-	command := exec.Command(binary, arguments...)
-	command.Stdout, command.Stderr = &stdout, &stderr
-	if err := command.Run(); command.ProcessState == nil {
-		t.Fatal(err)
-	}
-	return Result{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}
+	return startBinary(t, "", arguments...).Wait()
 }
 
 // RunJSON runs pathseal with arguments and --json, requires exit code 0,
@@ -104,7 +102,7 @@ func RunJSON(t testing.TB, output any, arguments ...string) {
 // InitLab runs "lab init" with initArguments in a new directory, which is kept if the test fails.
 func InitLab(t testing.TB, initArguments ...string) *inventory.Inventory {
 	t.Helper()
-	return InitLabWithBinary(t, GetBinary(t), initArguments...)
+	return InitLabWithBinary(t, "", initArguments...)
 }
 
 // InitLabWithBinary is InitLab with another executable for "lab init".
@@ -123,7 +121,7 @@ func InitLabWithBinary(t testing.TB, binary string, initArguments ...string) *in
 			t.Error(err)
 		}
 	})
-	if result := runBinary(t, binary, append([]string{"lab", "init", directory}, initArguments...)...); result.ExitCode != 0 {
+	if result := startBinary(t, binary, append([]string{"lab", "init", directory}, initArguments...)...).Wait(); result.ExitCode != 0 {
 		t.Fatalf("lab init %q: exit code %d\n%s", initArguments, result.ExitCode, result.Stderr)
 	}
 	m, err := inventory.Load(directory)
@@ -138,7 +136,16 @@ func InitLabWithBinary(t testing.TB, binary string, initArguments ...string) *in
 // so they also end if it times out or is killed.
 func UpLab(t testing.TB, m *inventory.Inventory) {
 	t.Helper()
-	UpLabWithBinary(t, m, GetBinary(t))
+	if virtualHost == nil {
+		UpLabWithBinary(t, m, GetBinary(t))
+		return
+	}
+	for index := range m.Supervisors {
+		process := StartCommand(t, "lab", "supervise", m.Directory, "--index", strconv.Itoa(index))
+		t.Cleanup(func() { process.Stop(syscall.SIGTERM) })
+	}
+	testutil.WaitForSuccess(t, time.Minute, func() error { return supervisor.NewClient(m).CheckRunning(t.Context()) })
+	RunJSON(t, nil, "lab", "up", m.Directory)
 }
 
 // UpLabWithBinary is UpLab with another executable for the supervisors and nodes.

@@ -1,10 +1,13 @@
 package labtest
 
 import (
+	"context"
 	"path"
 	"runtime"
 	"sync"
 	"testing"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // coresPerLab leaves space for a lab's bursts. With three-second cycles an idle one uses a third of a core and
@@ -12,23 +15,29 @@ import (
 const coresPerLab = 2
 
 var (
-	labSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerLab))
-	// slotHolders is the set of the names of the tests that hold one of labSlots.
+	freeCores = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), coresPerLab)))
+	// slotHolders is the set of the names of the tests that hold coresPerLab cores.
 	slotHolders sync.Map
 )
 
 // acquireLabSlot waits until t and its subtests may run labs, which they then may until t ends. A parallel
 // test must have called t.Parallel, or it would hold the slot while it is paused.
 func acquireLabSlot(t testing.TB) {
+	if virtualHost != nil {
+		return
+	}
 	for name := t.Name(); name != "."; name = path.Dir(name) {
 		if _, isHolder := slotHolders.Load(name); isHolder {
 			return
 		}
 	}
-	labSlots <- struct{}{}
+	acquireCores(t, coresPerLab)
 	slotHolders.Store(t.Name(), true)
-	t.Cleanup(func() {
-		slotHolders.Delete(t.Name())
-		<-labSlots
-	})
+	t.Cleanup(func() { slotHolders.Delete(t.Name()) })
+}
+
+// acquireCores waits until coreCount cores are free, and holds them until t ends.
+func acquireCores(t testing.TB, coreCount int64) {
+	_ = freeCores.Acquire(context.Background(), coreCount) // This context never ends.
+	t.Cleanup(func() { freeCores.Release(coreCount) })
 }

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/config"
 )
@@ -53,7 +54,7 @@ func Listen(connections []inventory.Connection) (*Set, error) {
 	var listenConfig net.ListenConfig
 	listenConfig.SetMultipathTCP(false)
 	for _, connection := range connections {
-		listener, err := listenConfig.Listen(ctx, "tcp", connection.Listen)
+		listener, err := host.ListenWithConfig(ctx, &listenConfig, connection.Listen)
 		if err != nil {
 			set.Close()
 			return nil, fmt.Errorf("proxy from %s to %s: %w", connection.Source, connection.Destination, err)
@@ -74,7 +75,7 @@ func Listen(connections []inventory.Connection) (*Set, error) {
 		set.tasks.Go(func() {
 			for ctx.Err() == nil {
 				if client, err := listener.Accept(); err == nil {
-					set.tasks.Go(func() { p.serveClient(ctx, client.(*net.TCPConn)) })
+					set.tasks.Go(func() { p.serveClient(ctx, client.(host.Conn)) })
 				} else if ctx.Err() == nil {
 					time.Sleep(acceptRetryInterval)
 				}
@@ -105,7 +106,7 @@ func (s *Set) SetBlocked(blockID string, listenAddresses []string, isBlocked boo
 
 // waitUntilUnblocked returns false if ctx ends first, or if newClient, which may be nil, disconnects.
 // A connection attempt that is abandoned during a partition must never reach the target.
-func (p *proxy) waitUntilUnblocked(ctx context.Context, newClient *net.TCPConn) bool {
+func (p *proxy) waitUntilUnblocked(ctx context.Context, newClient host.Conn) bool {
 	for unblocked := p.getUnblockSignal(); unblocked != nil; unblocked = p.getUnblockSignal() {
 		select {
 		case <-unblocked:
@@ -120,32 +121,31 @@ func (p *proxy) waitUntilUnblocked(ctx context.Context, newClient *net.TCPConn) 
 	return true
 }
 
-func hasDisconnected(connection *net.TCPConn) (isDisconnected bool) {
+func hasDisconnected(connection host.Conn) (isDisconnected bool) {
 	raw, err := connection.SyscallConn()
 	if err == nil {
 		err = raw.Control(func(descriptor uintptr) {
-			readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
-			isDisconnected = readyCount > 0
+			info, err := host.GetTCPInfo(int(descriptor))
+			isDisconnected = err == nil && info.State != unix.BPF_TCP_ESTABLISHED
 		})
 	}
 	return isDisconnected || err != nil
 }
 
-func (p *proxy) serveClient(ctx context.Context, client *net.TCPConn) {
+func (p *proxy) serveClient(ctx context.Context, client host.Conn) {
 	ctx, closeBoth := context.WithCancel(ctx)
 	defer closeBoth()
 	context.AfterFunc(ctx, func() { _ = client.Close() })
 	if !p.waitUntilUnblocked(ctx, client) {
 		return
 	}
-	dialed, err := p.dialer.DialContext(ctx, "tcp", p.target)
+	server, err := host.Dial(ctx, &p.dialer, p.target)
 	if err != nil {
 		_ = client.SetLinger(0) // A reset is the closest equivalent of a refused connection.
 		return
 	}
-	server := dialed.(*net.TCPConn)
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	forward := func(source, destination *net.TCPConn, t *tap) {
+	forward := func(source, destination host.Conn, t *tap) {
 		if p.forwardStream(ctx, source, destination, t) != nil {
 			closeBoth()
 		}
@@ -158,7 +158,7 @@ func (p *proxy) serveClient(ctx context.Context, client *net.TCPConn) {
 
 // forwardStream copies one direction. It returns only read errors: after a failed write,
 // the opposite direction must still deliver what destination had sent.
-func (p *proxy) forwardStream(ctx context.Context, source, destination *net.TCPConn, t *tap) error {
+func (p *proxy) forwardStream(ctx context.Context, source, destination host.Conn, t *tap) error {
 	write := destination.Write
 	if t != nil {
 		stream := &messageStream{tap: t, destination: destination}

@@ -77,7 +77,7 @@ func (s *supervisor) sampleUntilTimeout() {
 
 func (s *supervisor) addCPUSamples() {
 	for _, node := range s.nodes {
-		if pid := s.processes.getProcess(node.ID).pid; pid != 0 && node.Role == identity.RoleRouter {
+		if pid := s.processes.getProcess(node.ID).PID; pid != 0 && node.Role == identity.RoleRouter {
 			if cpuTime, err := usage.ReadCPUTime(pid); err == nil {
 				s.cpu.samples[node.ID] = append(s.cpu.samples[node.ID], CPUSample{time.Now().UnixNano(), pid, cpuTime})
 			}

@@ -35,7 +35,7 @@ func (s *supervisor) backUpData(node *inventory.Node, name string) error {
 		s.processes.sendSignal(node.ID, syscall.SIGSTOP)
 		defer s.processes.sendSignal(node.ID, syscall.SIGCONT)
 	}
-	for deadline := time.Now().Add(pauseTimeout); child.pid != 0 && usage.HasActiveThread(child.pid); {
+	for deadline := time.Now().Add(pauseTimeout); child.PID != 0 && usage.HasActiveThread(child.PID); {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%s did not pause within %s", node.ID, pauseTimeout)
 		}
@@ -46,7 +46,7 @@ func (s *supervisor) backUpData(node *inventory.Node, name string) error {
 
 // wipeData leaves a stopped node with an empty data directory.
 func (s *supervisor) wipeData(node *inventory.Node) error {
-	if s.processes.getProcess(node.ID).pid != 0 {
+	if s.processes.getProcess(node.ID).PID != 0 {
 		return config.InputErrorf("%s is running: kill it before changing its data directory", node.ID)
 	}
 	dataPath := s.inventory.ResolvePath(node.DataDirectory)

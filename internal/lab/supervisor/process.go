@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"os/signal"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -29,87 +27,50 @@ const (
 )
 
 type process struct {
-	pid        int
+	Child
 	state      State
 	exitReason string
 	isStopping bool
 	exited     chan struct{}
-	// cancel takes the role of pid while a lightweight node runs.
+	// cancel takes the role of PID while a lightweight node runs.
 	cancel context.CancelFunc
 }
 
-// command describes a process to start.
-type command struct {
-	arguments   []string
-	environment []string
-	logPath     string
-	niceness    int
-}
-
-// processTable starts, signals and reaps child processes. It does not use os/exec, which
-// costs one thread and one descriptor for each child.
+// processTable holds the process of each node.
 type processTable struct {
-	mutex     sync.Mutex
-	byID      map[string]*process
-	byPID     map[int]*process
-	launchers map[int]chan func() // by niceness
-}
-
-func newProcessTable() *processTable {
-	return &processTable{byID: map[string]*process{}, byPID: map[int]*process{}, launchers: map[int]chan func(){}}
-}
-
-// runOnLauncher runs launch on a thread with the given niceness, which a child inherits.
-// The thread lives as long as this process, because Pdeathsig fires when the parent thread ends.
-func (t *processTable) runOnLauncher(niceness int, launch func()) {
-	if t.launchers[niceness] == nil {
-		requests := make(chan func())
-		t.launchers[niceness] = requests
-		go func() {
-			runtime.LockOSThread()
-			if niceness != 0 {
-				_ = syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), niceness) // Fails if it is already higher.
-			}
-			for request := range requests {
-				request()
-			}
-		}()
-	}
-	done := make(chan struct{})
-	t.launchers[niceness] <- func() { launch(); close(done) }
-	<-done
+	launcher Launcher
+	mutex    sync.Mutex
+	byID     map[string]*process
 }
 
 // startProcess starts the process of node id unless it exists.
-func (t *processTable) startProcess(id string, c command) error {
+func (t *processTable) startProcess(id string, c Command) (err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if existing := t.byID[id]; existing != nil && existing.pid != 0 {
+	if existing := t.byID[id]; existing != nil && existing.PID != 0 {
 		return nil
 	}
-	logFile, err := os.OpenFile(c.logPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = logFile.Close() }()
-	input, err := os.Open(os.DevNull)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = input.Close() }()
 	child := &process{state: StateRunning, exited: make(chan struct{})}
-	t.runOnLauncher(c.niceness, func() {
-		child.pid, err = syscall.ForkExec(FindNodeExecutable(), c.arguments, &syscall.ProcAttr{
-			Env:   c.environment,
-			Files: []uintptr{input.Fd(), logFile.Fd(), logFile.Fd()},
-			Sys:   &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
-		})
-	})
+	child.Child, err = t.launcher.StartProcess(c, func(status syscall.WaitStatus) { t.recordExit(child, status) })
 	if err != nil {
 		return fmt.Errorf("start %s: %w", id, err)
 	}
-	t.byID[id], t.byPID[child.pid] = child, child
+	t.byID[id] = child
 	return nil
+}
+
+func (t *processTable) recordExit(child *process, status syscall.WaitStatus) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	child.PID, child.state = 0, StateStopped
+	if !child.isStopping {
+		child.state = StateExited
+		child.exitReason = fmt.Sprintf("exit code %d", status.ExitStatus())
+		if status.Signaled() {
+			child.exitReason = "signal: " + status.Signal().String()
+		}
+	}
+	close(child.exited)
 }
 
 // startGoroutine is startProcess for a lightweight node. Every terminating signal stops it cleanly, and it cannot be paused.
@@ -155,44 +116,6 @@ func FindExecutable() string {
 	return runningProgram
 }
 
-// reapChildren records the exit of each child until ctx ends.
-func (t *processTable) reapChildren(ctx context.Context) {
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGCHLD)
-	defer signal.Stop(signals)
-	for {
-		if t.reapChild() {
-			continue
-		}
-		select {
-		case <-signals:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// reapChild holds the mutex across wait4, so that no signal can go to a reused process ID.
-func (t *processTable) reapChild() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	var status syscall.WaitStatus
-	pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG, nil)
-	if child := t.byPID[pid]; child != nil {
-		delete(t.byPID, pid)
-		child.pid, child.state = 0, StateStopped
-		if !child.isStopping {
-			child.state = StateExited
-			child.exitReason = fmt.Sprintf("exit code %d", status.ExitStatus())
-			if status.Signaled() {
-				child.exitReason = "signal: " + status.Signal().String()
-			}
-		}
-		close(child.exited)
-	}
-	return pid > 0
-}
-
 // sendSignal signals the process of node id and returns a channel that closes when it has exited.
 // It returns nil if there is no such process.
 func (t *processTable) sendSignal(id string, number syscall.Signal) <-chan struct{} {
@@ -203,7 +126,7 @@ func (t *processTable) sendSignal(id string, number syscall.Signal) <-chan struc
 		child.cancel()
 		return child.exited
 	}
-	if child == nil || child.pid == 0 {
+	if child == nil || child.PID == 0 {
 		return nil
 	}
 	switch number {
@@ -214,7 +137,7 @@ func (t *processTable) sendSignal(id string, number syscall.Signal) <-chan struc
 	default:
 		child.isStopping = true
 	}
-	_ = syscall.Kill(child.pid, number) // An unreaped child always exists.
+	child.SendSignal(number)
 	return child.exited
 }
 

@@ -75,7 +75,7 @@ func (s *supervisor) getStatuses(ctx context.Context, maxAge time.Duration) []No
 
 func (s *supervisor) observeNode(ctx context.Context, node *inventory.Node) NodeStatus {
 	child := s.processes.getProcess(node.ID)
-	status := NodeStatus{ID: node.ID, State: child.state, PID: child.pid, ObservedAt: time.Now()}
+	status := NodeStatus{ID: node.ID, State: child.state, PID: child.PID, ObservedAt: time.Now()}
 	switch child.state {
 	case StateExited:
 		status.Error = fmt.Sprintf("%s; %s ends with: %s", child.exitReason, node.LogFile, readLastLine(s.inventory.ResolvePath(node.LogFile)))
@@ -84,8 +84,8 @@ func (s *supervisor) observeNode(ctx context.Context, node *inventory.Node) Node
 			status.Error = err.Error()
 		}
 	}
-	if child.pid != 0 {
-		status.Process, _ = usage.ReadProcess(child.pid) // The next round reports a process that has just exited.
+	if child.PID != 0 {
+		status.Process, _ = usage.ReadProcess(child.PID) // The next round reports a process that has just exited.
 	}
 	return status
 }

@@ -8,12 +8,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"net"
 	"os"
 	"runtime"
 	"strconv"
 	"sync"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/proxy"
 	"pathseal.example/pathseal/internal/node/config"
@@ -80,7 +80,8 @@ func Run(ctx context.Context, directory string, index int, options Options) erro
 		return err
 	}
 
-	s := &supervisor{options: options, inventory: m, index: index, processes: newProcessTable()}
+	s := &supervisor{options: options, inventory: m, index: index}
+	s.processes = &processTable{launcher: installedLauncher, byID: map[string]*process{}}
 	s.nodes = m.FilterNodes(func(node *inventory.Node) bool { return node.SupervisorIndex == index })
 	s.nodeMutexes = map[string]*sync.Mutex{}
 	for _, node := range s.nodes {
@@ -97,7 +98,7 @@ func Run(ctx context.Context, directory string, index int, options Options) erro
 		return err
 	}
 	defer s.proxies.Close()
-	listener, err := net.Listen("tcp", settings.Listen)
+	listener, err := host.Listen(ctx, settings.Listen)
 	if err != nil {
 		return err
 	}
@@ -107,9 +108,6 @@ func Run(ctx context.Context, directory string, index int, options Options) erro
 		return errors.Join(err, listener.Close())
 	}
 	go s.downtime.writeHeartbeats(ctx)
-	reaperContext, stopReaper := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopReaper()
-	go s.processes.reapChildren(reaperContext)
 
 	mux := httpapi.NewMux(credentials)
 	s.registerRoutes(mux)
@@ -146,16 +144,16 @@ func (s *supervisor) startNode(node *inventory.Node) error {
 		})
 		return nil
 	}
-	c := command{
-		arguments:   []string{os.Args[0], string(node.Role), "run", "--config", s.inventory.ResolvePath(node.ConfigFile)},
-		environment: os.Environ(),
-		logPath:     s.inventory.ResolvePath(node.LogFile),
+	c := Command{
+		Arguments:   []string{os.Args[0], string(node.Role), "run", "--config", s.inventory.ResolvePath(node.ConfigFile)},
+		Environment: os.Environ(),
+		LogPath:     s.inventory.ResolvePath(node.LogFile),
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		c.environment = append(c.environment, "GOMAXPROCS="+strconv.Itoa(s.chooseThreadCount(node)))
+		c.Environment = append(c.Environment, "GOMAXPROCS="+strconv.Itoa(s.chooseThreadCount(node)))
 	}
 	if node.Role == identity.RoleRouter && s.hostRouterCount > oversubscribedRouterCount {
-		c.niceness = routerNiceness
+		c.Niceness = routerNiceness
 	}
 	return s.processes.startProcess(node.ID, c)
 }

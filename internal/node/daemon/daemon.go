@@ -102,7 +102,7 @@ func New(role identity.Role, settings Common) (*Daemon, error) {
 func (d *Daemon) startLogging(level slog.Level) {
 	// Without a handler for SIGPIPE, the process would end with the reader of its log.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	d.logQueue = newLogQueue(escape.JSONWriter{Output: os.Stderr})
+	d.logQueue = newLogQueue(escape.JSONWriter{Output: host.GetStandardError()})
 	d.Logger = slog.New(slog.NewJSONHandler(d.logQueue, &slog.HandlerOptions{Level: level})).With("role", d.role, "node", d.Name)
 	go d.logQueue.run(func(lineCount uint64) {
 		d.Logger.Error("log lines dropped, because standard error blocked or failed", "line_count", lineCount)
