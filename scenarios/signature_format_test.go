@@ -1,13 +1,11 @@
 package scenarios
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/netip"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -81,7 +79,7 @@ func (s *starLab) startPrependChurn() (stop func()) {
 // checkAlwaysValid is stricter than the audit, which exempts reloads: after since, a's peers and theirs select only valid routes.
 func (s *starLab) checkAlwaysValid(since time.Time) {
 	for _, node := range lab.ListSigningRouters(s.Inventory) {
-		reader := transition.NewReader(bytes.NewReader(testutil.Must(os.ReadFile(s.ResolvePath(node.TransitionLog)))))
+		reader := labtest.ReadTransitions(s.t, s.Inventory, node)
 		changeCount := 0
 		for {
 			record, err := reader.Next()

@@ -25,15 +25,15 @@ func (r *router) startRecording() error {
 	if r.config.Transitions.File == "" {
 		return nil
 	}
-	file, err := transition.OpenLog(r.config.Transitions.File.String())
+	err := r.recorder.Open(r.config.Transitions.File.String(), r.config.Transitions.SampleOneIn, r.logger, func(err error) {
+		r.daemon.Alarms.Raise("transition_log_failed", daemon.SeverityWarning, "recording has stopped: "+err.Error())
+	})
 	if err != nil {
 		return err
 	}
 	_, recordAllErr := os.Stat(r.getRecordAllPath())
 	r.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
-		r.recorder.Open(tx, file, r.config.Transitions.SampleOneIn, func(err error) {
-			r.daemon.Alarms.Raise("transition_log_failed", daemon.SeverityWarning, "recording has stopped: "+err.Error())
-		})
+		tx.SetObserver(&r.recorder)
 		r.recorder.RecordEvent(tx, transition.KindStart, r.getStartEvent())
 		if recordAllErr == nil {
 			r.recorder.RecordAllPrefixes(tx)

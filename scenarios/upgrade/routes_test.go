@@ -1,12 +1,10 @@
 package upgrade
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
 	"net/netip"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -15,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/clock"
-	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -76,7 +74,7 @@ func (f *fabric) isValleyFree(receiver uint32, hops []transition.Hop) bool {
 // no router may receive a leaked route or lose a route that does not flap.
 func (f *fabric) checkTransitions(since time.Time) {
 	for _, router := range f.ListNodes(identity.RoleRouter) {
-		reader := transition.NewReader(bytes.NewReader(testutil.Must(os.ReadFile(f.ResolvePath(router.TransitionLog)))))
+		reader := labtest.ReadTransitions(f.t, f.Inventory, router)
 		var lost, leaked []string
 		churnCount := 0
 		for {

@@ -46,7 +46,11 @@ func readTransitionLog(path string, until time.Time, consume func(*transition.Re
 	if err != nil {
 		return fmt.Errorf("%w; a router creates its transition log during 'pathseal lab up'", err)
 	}
-	if err := errors.Join(readRecords(file, until, consume), file.Close()); err != nil {
+	source, err := transition.NewLogSource(file)
+	if err == nil {
+		err = readRecords(source, until, consume)
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

@@ -3,7 +3,7 @@ package recorder
 
 import (
 	"cmp"
-	"os"
+	"log/slog"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
@@ -24,12 +24,20 @@ type Recorder struct {
 	writer       *logWriter
 }
 
-// Open starts recording the changes of tx's table at the end of a log file. A write error ends the
-// recording, but not the routing, and is passed to onFailure.
-func (r *Recorder) Open(tx *rib.Tx, file *os.File, sampleOneIn uint32, onFailure func(error)) {
+// Open prepares recording at the end of the log at path. The caller then makes r the table's observer.
+// A write error ends the recording, but not the routing, and is passed to onFailure.
+func (r *Recorder) Open(path string, sampleOneIn uint32, logger *slog.Logger, onFailure func(error)) error {
+	file, err := transition.OpenLog(path)
+	if err != nil {
+		return err
+	}
+	tail, unwritten, err := transition.OpenTail(path)
+	if err != nil {
+		logger.Warn("the transition log has no shared memory, so each update waits for its write", "error", err)
+	}
 	r.builder = builder{encoder: &transition.Encoder{}, sampleOneIn: sampleOneIn}
-	r.writer = startLogWriter(file, onFailure)
-	tx.SetObserver(r)
+	r.writer = startLogWriter(file, tail, unwritten, onFailure)
+	return nil
 }
 
 // Close closes the log, after the table.

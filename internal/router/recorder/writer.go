@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 const (
+	// writeDelay is how long chunks that the tail holds wait for more, so that few updates wake the writer.
+	writeDelay = 200 * time.Millisecond
 	// flushTimeout bounds how long the effects of a transaction wait for its records to be written.
 	flushTimeout = 250 * time.Millisecond
 	// writeCostFactor is the ratio of a write's cost to its duration. Cost drains in real time,
@@ -24,15 +27,19 @@ const (
 )
 
 // logWriter writes chunks in its own goroutine, so that a hung disk does not stop the routing.
+// A transaction waits for it only if the tail cannot hold its chunks.
 type logWriter struct {
 	file      io.WriteCloser
 	onFailure func(error)
 	requested chan struct{}
 	stopped   chan struct{}
+	// delayTimer sends to requested.
+	delayTimer *time.Timer
 
 	// mutex is the last lock to be taken.
 	mutex  sync.Mutex
 	queued []byte
+	tail   *transition.Tail
 	// written is closed once the chunks so far are written or discarded. It is nil if that has happened.
 	written chan struct{}
 	// isLagging means that a flush has timed out, and that written has not been nil since.
@@ -44,14 +51,21 @@ type logWriter struct {
 	reportOnce sync.Once
 }
 
-func startLogWriter(file io.WriteCloser, onFailure func(error)) *logWriter {
-	w := &logWriter{file: file, onFailure: onFailure, requested: make(chan struct{}, 1), stopped: make(chan struct{})}
+// startLogWriter takes the results of transition.OpenTail as tail and unwritten.
+func startLogWriter(file io.WriteCloser, tail *transition.Tail, unwritten []byte, onFailure func(error)) *logWriter {
+	w := &logWriter{
+		file: file, onFailure: onFailure, requested: make(chan struct{}, 1), stopped: make(chan struct{}), queued: unwritten, tail: tail,
+	}
+	if len(unwritten) > 0 {
+		w.written = make(chan struct{})
+	}
+	w.delayTimer = time.AfterFunc(writeDelay, func() { notify.Send(w.requested) })
 	go w.runWrites()
 	return w
 }
 
-// queueChunks returns false if the recording had already failed.
-func (w *logWriter) queueChunks(chunks []byte) bool {
+// queueChunks returns false if the tail holds chunks, or if the recording had already failed.
+func (w *logWriter) queueChunks(chunks []byte) (needsFlush bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch {
@@ -63,9 +77,12 @@ func (w *logWriter) queueChunks(chunks []byte) bool {
 		return true
 	case len(w.queued) == 0:
 		w.written = make(chan struct{})
+		w.delayTimer.Reset(writeDelay)
 	}
-	w.queued = append(w.queued, chunks...)
-	return true
+	if w.queued = append(w.queued, chunks...); len(w.queued) > transition.TailCapacity/2 {
+		notify.Send(w.requested)
+	}
+	return !w.tail.AppendChunks(chunks)
 }
 
 // flushChunks waits up to flushTimeout for the queued chunks, unless the writer lags or has exceeded writeCostLimit.
@@ -87,6 +104,7 @@ func (w *logWriter) waitForWrites(timeout time.Duration) {
 	if written == nil {
 		return
 	}
+	notify.Send(w.requested)
 	select {
 	case <-written:
 	case <-time.After(timeout):
@@ -128,6 +146,8 @@ func (w *logWriter) writeQueued(spare []byte) []byte {
 	w.costDrainedAt = startedAt.Add(min(cost, 2*writeCostLimit))
 	if err != nil {
 		w.queued, w.failure = nil, err
+	} else {
+		w.tail.ReleaseBytes(len(chunks))
 	}
 	if w.written == written || w.failure != nil {
 		w.written, w.isLagging = nil, false
@@ -151,5 +171,10 @@ func (w *logWriter) reportFailure() {
 func (w *logWriter) closeFile() {
 	w.waitForWrites(backlogTimeout)
 	close(w.stopped)
+	w.delayTimer.Stop()
+	w.mutex.Lock()
+	_ = w.tail.Close() // A remaining file is reused or removed at a later start.
+	w.tail = nil
+	w.mutex.Unlock()
 	_ = w.file.Close() // Each write has reported its own error.
 }

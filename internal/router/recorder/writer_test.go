@@ -3,6 +3,8 @@ package recorder
 import (
 	"bytes"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,12 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 func TestBlockedWriteDelaysOneFlushAndLosesNoRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader, file := io.Pipe()
-		w := startLogWriter(file, func(err error) { t.Error(err) })
+		w := startLogWriter(file, nil, nil, func(err error) { t.Error(err) })
 		defer w.closeFile()
 		for range 2 { // A writer that has caught up is awaited again.
 			startedAt := time.Now()
@@ -38,7 +41,7 @@ func TestWriteErrorOrFullQueueEndsTheRecording(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			_, file := io.Pipe()
 			failures := make(chan error, 2)
-			w := startLogWriter(file, func(err error) { failures <- err })
+			w := startLogWriter(file, nil, nil, func(err error) { failures <- err })
 			defer w.closeFile()
 			causeFailure(w)
 			require.True(t, w.queueChunks([]byte("a")))
@@ -67,7 +70,7 @@ func TestFlushesDoNotWaitForEachWriteOfASlowDisk(t *testing.T) {
 	for _, delay := range []time.Duration{5 * time.Millisecond, 100 * time.Millisecond, 240 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			file := &slowFile{delay: delay}
-			w := startLogWriter(file, func(err error) { t.Error(err) })
+			w := startLogWriter(file, nil, nil, func(err error) { t.Error(err) })
 			defer w.closeFile()
 			startedAt := time.Now()
 			for range 500 {
@@ -83,4 +86,33 @@ func TestFlushesDoNotWaitForEachWriteOfASlowDisk(t *testing.T) {
 			require.Equal(t, 501, file.Len(), "a flush waits again after an idle period")
 		})
 	}
+}
+
+func TestHeldChunksNeedNoFlushAndOutliveAHungWrite(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	log := testutil.Must(transition.OpenLog(path))
+	startWriter := func(file io.WriteCloser) *logWriter {
+		tail, unwritten, err := transition.OpenTail(path)
+		require.NoError(t, err)
+		return startLogWriter(file, tail, unwritten, func(error) {})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		_, hungFile := io.Pipe()
+		w := startWriter(hungFile)
+		require.False(t, w.queueChunks([]byte("a")))
+		time.Sleep(2 * writeDelay)
+		require.False(t, w.queueChunks([]byte("b")))
+		require.True(t, w.queueChunks(make([]byte, transition.TailCapacity)))
+		require.True(t, w.queueChunks([]byte("lost")), "the tail must have no gap")
+		w.closeFile()
+
+		w = startWriter(log)
+		defer w.closeFile()
+		for _, expected := range []string{"abc", "abcc"} {
+			require.False(t, w.queueChunks([]byte("c")))
+			time.Sleep(writeDelay)
+			synctest.Wait()
+			require.Equal(t, expected, string(testutil.Must(os.ReadFile(path))))
+		}
+	})
 }
