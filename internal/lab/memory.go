@@ -13,11 +13,13 @@ import (
 
 // The memory model. journal/lab-scale.md has its calibration.
 const (
-	// The private memory of a daemon without routes. Replicas, caches and signing routers hold keys.
-	processBytes    = 8 << 20
-	keyStorageBytes = 10 << 20
+	// processBytes is the private memory of a daemon without routes and keys.
+	processBytes = 8 << 20
+	// What each signing router of the federation adds to a cache or replica, and to another signing router.
+	repositoryBytesPerSigner = 36 << 10
+	viewBytesPerSigner       = 7 << 10
 	// lightweightBytes is the mean cost of a lightweight node to its supervisor.
-	lightweightBytes = 2 << 20
+	lightweightBytes = 3 << 20
 	// signingBytes is a signing router's additional cost of views and verification tables.
 	signingBytes = 16 << 20
 	// bytesPerPrefix is a router's cost of one prefix over all its peers.
@@ -46,12 +48,18 @@ func estimateRouterBytes(isSigning bool, prefixCount, signedRouteCount int, rout
 
 // EstimateMemory returns the bytes that nodes need once the lab has converged.
 func EstimateMemory(m *inventory.Inventory, nodes []*inventory.Node) (estimate int64) {
+	signerCount := int64(len(ListSigningRouters(m)))
 	for _, node := range nodes {
 		if node.Lightweight {
 			estimate += lightweightBytes
 			continue
 		}
 		estimate += processBytes
+		if node.Role == identity.RoleCache || node.Role == identity.RoleRepo {
+			estimate += signerCount * repositoryBytesPerSigner
+		} else if node.Signing {
+			estimate += signerCount * viewBytesPerSigner
+		}
 		if node.Role == identity.RoleRouter {
 			estimate += estimateRouterBytes(node.Signing, m.PrefixCount, node.SignedRouteEstimate, estimateRouteBytes(m))
 		}

@@ -56,7 +56,9 @@ type InitOptions struct {
 	SampleOneIn uint32
 
 	Hosts []string
-	Ports PortRange
+	// FederationHosts, if set, run the replicas, the trust anchor and the backup caches, and nothing else.
+	FederationHosts []string
+	Ports           PortRange
 	// Direct leaves BGP links without proxies, which rules out faults on them.
 	Direct bool
 	// Lightweight leaves out the legacy routers, and makes the nodes of all but two networks lightweight: see inventory.Node.
@@ -70,11 +72,15 @@ func (o *InitOptions) validateSettings() error {
 	case o.HoldTime != 0 && (o.HoldTime < 3*time.Second || o.HoldTime > time.Hour):
 		return config.InputErrorf("--hold-time %s is not between 3s and 1h", o.HoldTime)
 	}
-	for index, host := range o.Hosts {
+	if len(o.FederationHosts) > 0 && len(o.Hosts) == 0 || len(o.FederationHosts) > replicaCount {
+		return config.InputErrorf("--federation-hosts requires --hosts, and takes at most %d hosts", replicaCount)
+	}
+	hosts := slices.Concat(o.Hosts, o.FederationHosts)
+	for index, host := range hosts {
 		if _, err := netip.ParseAddr(host); err != nil && (host == "" || strings.ContainsAny(host, " \t:/[]")) {
 			return config.InputErrorf("--hosts entry %q is invalid: expected a host name or an IP address, without a port", host)
 		}
-		if slices.Contains(o.Hosts[:index], host) {
+		if slices.Contains(hosts[:index], host) {
 			return config.InputErrorf("--hosts lists %q twice", host)
 		}
 	}

@@ -13,7 +13,12 @@ import (
 func (p *plan) assignHosts() map[uint32]int {
 	networkBytes := map[uint32]int64{}
 	signedRouteCounts := map[uint32]int{}
+	hasCache := map[uint32]bool{}
 	for _, r := range p.topology.Routers {
+		if r.Signing && !hasCache[r.ASN] {
+			hasCache[r.ASN] = true
+			networkBytes[r.ASN] += int64(len(p.signedRouteCounts)) * repositoryBytesPerSigner
+		}
 		routerBytes := estimateRouterBytes(r.Signing, p.inventory.PrefixCount, p.signedRouteCounts[r.Name], bytesPerSignedRoute)
 		networkBytes[r.ASN] += processBytes + routerBytes
 		signedRouteCounts[r.ASN] += p.signedRouteCounts[r.Name]

@@ -78,7 +78,7 @@ func newPlan(directory string, shape *topology.Topology, options InitOptions) (*
 	}
 	hostIndexes := p.assignHosts()
 	for _, network := range shape.Networks {
-		p.addNetwork(hostIndexes[network.ASN], network, routersByASN[network.ASN])
+		p.addNetwork(p.hosts[hostIndexes[network.ASN]], network, routersByASN[network.ASN])
 	}
 	p.assignFormats()
 	p.addSessions()
@@ -91,7 +91,7 @@ func getNetworkFile(asn uint32, name string) string {
 }
 
 // addNode completes node with its addresses and file names.
-func (p *plan) addNode(hostIndex int, node *inventory.Node) *inventory.Node {
+func (p *plan) addNode(host string, node *inventory.Node) *inventory.Node {
 	index := len(p.inventory.Nodes)
 	directory := strings.Replace(node.ID, ":", "-", 1)
 	if url.PathEscape(directory) != directory {
@@ -102,7 +102,7 @@ func (p *plan) addNode(hostIndex int, node *inventory.Node) *inventory.Node {
 	node.ConfigFile = getFile("config.toml")
 	node.DataDirectory = getFile("data")
 	node.LogFile = getFile("daemon.log")
-	node.Host = p.hosts[hostIndex%len(p.hosts)]
+	node.Host = host
 	node.APIAddress = p.ports.allocateAddress(node.Host)
 	switch node.Role {
 	case identity.RoleRouter:
@@ -153,8 +153,12 @@ func (p *plan) connectToRepository(source *inventory.Node, kind inventory.Connec
 }
 
 func (p *plan) addFederation() {
+	hosts := p.hosts
+	if len(p.options.FederationHosts) > 0 {
+		hosts = p.options.FederationHosts
+	}
 	for index := range replicaCount {
-		p.replicas = append(p.replicas, p.addNode(index*max(len(p.hosts)/replicaCount, 1), &inventory.Node{
+		p.replicas = append(p.replicas, p.addNode(hosts[index*max(len(hosts)/replicaCount, 1)%len(hosts)], &inventory.Node{
 			ID: fmt.Sprintf("replica:%d", index), Role: identity.RoleRepo, Name: fmt.Sprintf("replica-%d", index),
 		}))
 	}
@@ -163,17 +167,17 @@ func (p *plan) addFederation() {
 			p.connectNodes(source, destination, inventory.KindRaft)
 		}
 	}
-	p.connectToRepository(p.addNode(0, &inventory.Node{ID: inventory.TrustAnchorID, Role: identity.RoleCA, Name: "ta"}),
+	p.connectToRepository(p.addNode(hosts[0], &inventory.Node{ID: inventory.TrustAnchorID, Role: identity.RoleCA, Name: "ta"}),
 		inventory.KindPublication)
 	for index := range backupCacheCount {
 		name := fmt.Sprintf("backup-%d", index)
-		node := p.addNode(index*(len(p.hosts)-1), &inventory.Node{ID: "cache:" + name, Role: identity.RoleCache, Name: name})
+		node := p.addNode(hosts[index*(len(hosts)-1)], &inventory.Node{ID: "cache:" + name, Role: identity.RoleCache, Name: name})
 		p.backups = append(p.backups, p.connectToRepository(node, inventory.KindRRDP))
 	}
 }
 
 // addNetwork puts all nodes of a network on one host.
-func (p *plan) addNetwork(hostIndex int, network topology.Network, routers []topology.Router) {
+func (p *plan) addNetwork(host string, network topology.Network, routers []topology.Router) {
 	m := p.inventory
 	asn := network.ASN
 	asnText := strconv.FormatUint(uint64(network.ASN), 10)
@@ -185,7 +189,7 @@ func (p *plan) addNetwork(hostIndex int, network topology.Network, routers []top
 	var cache *inventory.Node
 	var authorities []*inventory.Node
 	addCA := func(name string, isStandby bool) {
-		node := p.addNode(hostIndex, &inventory.Node{ID: "ca:" + name, Role: identity.RoleCA, Name: "ca-" + name, ASN: asn, Standby: isStandby})
+		node := p.addNode(host, &inventory.Node{ID: "ca:" + name, Role: identity.RoleCA, Name: "ca-" + name, ASN: asn, Standby: isStandby})
 		authorities = append(authorities, p.connectToRepository(node, inventory.KindPublication))
 	}
 	if slices.ContainsFunc(routers, func(r topology.Router) bool { return r.Signing }) {
@@ -193,11 +197,11 @@ func (p *plan) addNetwork(hostIndex int, network topology.Network, routers []top
 		if p.options.StandbyCAs {
 			addCA(asnText+"-standby", true)
 		}
-		cache = p.addNode(hostIndex, &inventory.Node{ID: "cache:" + asnText, Role: identity.RoleCache, Name: "cache-" + asnText, ASN: asn})
+		cache = p.addNode(host, &inventory.Node{ID: "cache:" + asnText, Role: identity.RoleCache, Name: "cache-" + asnText, ASN: asn})
 		p.connectToRepository(cache, inventory.KindRRDP)
 	}
 	for _, r := range routers {
-		node := p.addNode(hostIndex, &inventory.Node{
+		node := p.addNode(host, &inventory.Node{
 			ID: "router:" + r.Name, Role: identity.RoleRouter, Name: r.Name, ASN: asn, Signing: r.Signing,
 		})
 		if r.Signing {
@@ -273,7 +277,7 @@ func (p *plan) addSessions() {
 
 func (p *plan) addSupervisors() {
 	m := p.inventory
-	for _, host := range p.hosts {
+	for _, host := range slices.Concat(p.hosts, p.options.FederationHosts) {
 		for nodes := range slices.Chunk(m.FilterNodes(func(node *inventory.Node) bool { return node.Host == host }), maxNodesPerSupervisor) {
 			for _, node := range nodes {
 				node.SupervisorIndex = len(m.Supervisors)

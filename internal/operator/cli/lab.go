@@ -81,6 +81,8 @@ func newLabInitCommand() *cobra.Command {
 	flags.DurationVar(&options.Cycle, "cycle", daemon.DefaultCycle, "cache refresh interval, from which other timers derive")
 	flags.BoolVar(&options.Push, "push", true, "let caches long-poll the repository")
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "spread the nodes over the hosts `A,B,...` (default: a loopback address)")
+	flags.StringSliceVar(&options.FederationHosts, "federation-hosts", nil,
+		"run the replicas, the trust anchor and the backup caches on the further hosts `A,B,...`")
 	flags.Var(&options.Ports, "ports", "range of the TCP ports that the lab listens on")
 	flags.BoolVar(&issueROAs, "roas", false, "issue ROAs (default: up to 100 routers and 20,000 prefixes)")
 	flags.BoolVar(&options.Direct, "direct", false, "leave BGP links without proxies, for benchmarks; rules out faults on them")
