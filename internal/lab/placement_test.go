@@ -3,8 +3,11 @@ package lab
 import (
 	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/lab/topology"
 )
@@ -52,4 +55,20 @@ func TestNorrlandOnSixteenHosts(t *testing.T) {
 			t.Errorf("%s has an estimated %d signed routes, expected 1 to %d", host, count, limit)
 		}
 	}
+}
+
+func TestFederationHostsRunOnlyTheFederation(t *testing.T) {
+	shape, err := topology.Generate("small", 1, 100)
+	require.NoError(t, err)
+	options := InitOptions{Cycle: time.Minute, Hosts: []string{"a.example", "b.example"}, FederationHosts: []string{"c.example", "d.example"}}
+	require.NoError(t, options.validateSettings())
+	p, err := newPlan(t.TempDir(), shape, options)
+	require.NoError(t, err)
+	for _, node := range p.inventory.Nodes {
+		require.Equal(t, node.ASN == 0, slices.Contains(options.FederationHosts, node.Host), node.ID)
+		require.Equal(t, node.Host, p.inventory.Supervisors[node.SupervisorIndex].Host)
+	}
+	require.Len(t, p.inventory.ListHosts(), 4)
+	options.FederationHosts = []string{"a.example"}
+	require.ErrorContains(t, options.validateSettings(), "twice")
 }
