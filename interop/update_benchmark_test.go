@@ -49,7 +49,8 @@ func BenchmarkSingleUpdates(b *testing.B) {
 	seed := rand.Uint64()
 	b.Log("seed", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
-	peers := formatPeer("provider", "198.19.1.2", 64501, "role = 'provider'") + formatPeer("customer", "198.19.2.2", 64502, "role = 'customer'")
+	peers := formatPeer("provider", "198.19.1.2", 64501, "role = 'provider'") +
+		formatPeer("customer", "198.19.2.2", 64502, "role = 'customer'")
 	birdPeers := formatBIRDPeer("provider", 64500, "198.19.1.2", 64501, "passive;"+formatBIRDChannels("import all; export none;")) +
 		formatBIRDPeer("customer", 64500, "198.19.2.2", 64502, "passive;"+formatBIRDChannels("import none; export all;"))
 	routers := map[string]*transitRouter{
