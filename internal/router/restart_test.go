@@ -1,6 +1,7 @@
 package router
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -52,4 +53,30 @@ func TestRestartedRouterSendsWholeTableBeforeEndOfRIB(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestartedPeerGetsRecentChangesBeforeTheTable(t *testing.T) {
+	const routeCount = 40_000
+	h := newHarness(t, time.Hour)
+	h.startSigningRouter([]*testKey{h.originKey, h.upstreamKey})
+	upstream := h.connectPeer(upstreamASN, true)
+	upstream.announceUnsigned(0, routeCount)
+	h.waitForReceived(api.ReceivedCounts{Unsigned: routeCount})
+	time.Sleep(time.Second) // All changes of a new session count as bulk.
+	upstream.announceUnsigned(routeCount, routeCount+1)
+	h.waitForReceived(api.ReceivedCounts{Unsigned: routeCount + 1})
+
+	restarted := &testPeer{editCapabilities: func(capabilities *bgp.Capabilities) { capabilities.Restarting = true }}
+	precedingRouteCount := -1
+	restarted.handleMessage = func(message bgp.Message, encoding bgp.Encoding) error {
+		previousCount, err := len(restarted.routes), restarted.applyStandardMessage(message, encoding)
+		if _, isReceived := restarted.routes[makePrefix(routeCount)]; isReceived && precedingRouteCount < 0 {
+			precedingRouteCount = previousCount
+		}
+		return err
+	}
+	h.startPeer(restarted, legacyASN, netip.MustParseAddr("10.0.0.9"))
+	waitForValue(t, "End-of-RIB count", 2, func() int { return len(readField(restarted, &restarted.endOfRIBRouteCounts)) })
+	require.Equal(t, routeCount+1, readField(restarted, &restarted.endOfRIBRouteCounts)[0])
+	require.Less(t, readField(restarted, &precedingRouteCount), routeCount/2)
 }

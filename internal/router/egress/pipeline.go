@@ -64,6 +64,7 @@ type Pipeline struct {
 	// unrestricted holds the prefixes whose selected route is not for customers only.
 	unrestricted rib.Set
 	log          changeLog
+	recent       recentChanges
 	plans        planCache
 	// emergencyASNs lists the networks whose emergency rollover is draining.
 	emergencyASNs []uint32
@@ -108,6 +109,9 @@ func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk boo
 			p.unrestricted.RemoveWord(change.WordIndex, change.Mask)
 		}
 		changeCount += bits.OnesCount64(change.Mask)
+		if !isBulk {
+			p.recent.addWord(setWord{change.WordIndex, change.Mask})
+		}
 	}
 	isBulk = isBulk || changeCount*len(p.senders) > maxUrgentFanOut
 	if isBulk && changeCount > 0 && len(p.senders) >= minLoggedSenderCount {

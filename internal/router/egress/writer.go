@@ -30,6 +30,9 @@ func (s *Sender) Run(tableComplete <-chan struct{}) {
 		s.isStarted = true
 		s.logReader.sequence = s.pipeline.log.sequence
 		s.queue.addTable(tx.GetIndexLimit())
+		if s.session.Remote.Restarting {
+			s.pipeline.recent.queueNewest(&s.queue)
+		}
 	})
 	var workers sync.WaitGroup
 	defer workers.Wait()
