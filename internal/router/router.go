@@ -126,7 +126,7 @@ func Run(ctx context.Context, configPath string) error {
 	r.registerMetrics()
 	process.SetReloadHook(r.reloadConfig)
 	tasks := []func(context.Context) error{r.runSpeaker, r.views.followViews, r.monitorView, r.followKernel, r.monitorRouting,
-		r.saveIdlePeers, r.saveSessions}
+		r.saveIdlePeers, r.saveSessions, background.ReleaseIdleMemory}
 	tasks = append(tasks, func(ctx context.Context) error {
 		context.AfterFunc(ctx, endLifetime)
 		<-lifetime.Done()

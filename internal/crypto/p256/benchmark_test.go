@@ -98,6 +98,18 @@ func BenchmarkTiers(b *testing.B) {
 	}
 }
 
+// BenchmarkRareKey verifies one signature at a time under keys that have one of the small tables.
+func BenchmarkRareKey(b *testing.B) {
+	for _, e := range getEngines() {
+		for keyTier := range 3 {
+			for _, batchLength := range []int{1, 4} {
+				name := fmt.Sprintf("%s/key=%dKiB/batch=%d", e.getName(), tiers[keyTier].countBytes()>>10, batchLength)
+				b.Run(name, func(b *testing.B) { benchmarkVerify(b, e, 5, keyTier, batchLength) })
+			}
+		}
+	}
+}
+
 func BenchmarkBuildTable(b *testing.B) {
 	for _, tier := range tiers {
 		b.Run(fmt.Sprintf("%dKiB", tier.countBytes()>>10), func(b *testing.B) {

@@ -29,6 +29,10 @@ var getProcessCache = sync.OnceValue(func() *tableCache { return newTableCache(D
 // for each key in use, and less than 300 KiB for the generator.
 func SetTableBudget(bytes int) { getProcessCache().setBudget(bytes) }
 
+// TrimTables ends an interval, which should last a few seconds. After one with fewer than 32,768 verifications, it limits
+// the tables to a quarter of the budget until an interval reaches that count. It keeps those that are used most.
+func TrimTables() { getProcessCache().trimTables() }
+
 // TableBytes returns the memory that is charged to the table budget.
 func TableBytes() int { return getProcessCache().getUsedBytes() }
 

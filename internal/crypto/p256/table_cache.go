@@ -26,6 +26,14 @@ const (
 	evictionMargin = 4
 	// maxReviewInterval bounds the uses of a point between two reviews.
 	maxReviewInterval = 1 << 15
+
+	// The tables get 1/idleBudgetDivisor of the budget, unless there were minBusyCount verifications between the last two
+	// calls of trimTables or since the last.
+	minBusyCount      = 1 << 15
+	idleBudgetDivisor = 4
+	// retentionMargin is how many times below minUseCount a use count must be for trimTables to drop the table.
+	// It prevents thrashing.
+	retentionMargin = 4
 )
 
 // tiers lists the verification tables by size. At minUseCount, the time already
@@ -87,6 +95,9 @@ type tableCache struct {
 	usedBytes    int            // wide tables, including those being built
 	retiredBytes int            // tables that await a garbage collection
 	owners       []*cachedPoint // the points that have a wide table
+	// lastTrimCount is verificationCount at the last trimTables, and trimEpochs counts the halvings that it has added.
+	lastTrimCount, trimEpochs int64
+	wasIdle                   bool // in the interval before the last trimTables
 }
 
 func newTableCache(budgetBytes int) *tableCache {
@@ -151,7 +162,7 @@ func (c *tableCache) reserveTier(p *cachedPoint) (tier int, ok bool) {
 		if useCount < tiers[tier].minUseCount || size > c.budgetBytes/4 {
 			continue
 		}
-		if c.evictBytes(c.usedBytes-currentBytes+size-c.budgetBytes, computeUtility(tier, useCount)/evictionMargin, p) {
+		if c.evictBytes(c.usedBytes-currentBytes+size-c.getLimitBytes(), computeUtility(tier, useCount)/evictionMargin, p) {
 			c.usedBytes += size
 			p.building, p.discard = true, false
 			return tier, true
@@ -189,7 +200,7 @@ func (c *tableCache) retireTable(t *table) {
 // decayUseCount applies the halvings that are due and returns p's use count.
 func (c *tableCache) decayUseCount(p *cachedPoint) int64 {
 	useCount := p.useCount.Load()
-	if epoch := c.verificationCount.Load() / decayInterval; epoch > p.decayEpoch {
+	if epoch := c.verificationCount.Load()/decayInterval + c.trimEpochs; epoch > p.decayEpoch {
 		decrease := useCount - useCount>>(epoch-p.decayEpoch)
 		p.decayEpoch = epoch
 		p.nextReview.Add(-decrease)
@@ -250,6 +261,32 @@ func (c *tableCache) setBudget(budgetBytes int) {
 	c.budgetBytes = max(budgetBytes, 0)
 	for c.usedBytes > c.budgetBytes && len(c.owners) > 0 {
 		c.evictBytes(1, math.Inf(1), nil)
+	}
+}
+
+// getLimitBytes returns the part of the budget that the current rate of verifications justifies.
+func (c *tableCache) getLimitBytes() int {
+	if c.wasIdle && c.verificationCount.Load()-c.lastTrimCount < minBusyCount {
+		return c.budgetBytes / idleBudgetDivisor
+	}
+	return c.budgetBytes
+}
+
+// trimTables halves all use counts until the tables that they justify fit getLimitBytes.
+// A point whose table is dropped builds a smaller one at its next use.
+func (c *tableCache) trimTables() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	count := c.verificationCount.Load()
+	c.wasIdle = count-c.lastTrimCount < minBusyCount
+	c.lastTrimCount = count
+	for c.usedBytes > c.getLimitBytes() && len(c.owners) > 0 {
+		c.trimEpochs++
+		for _, owner := range slices.Clone(c.owners) {
+			if c.decayUseCount(owner)*retentionMargin < tiers[owner.wideTable.Load().tier].minUseCount {
+				c.dropTable(owner)
+			}
+		}
 	}
 }
 

@@ -80,3 +80,31 @@ func TestUseAndReleaseDuringBuild(t *testing.T) {
 		t.Errorf("%d bytes in use after release, expected 0", cache.getUsedBytes())
 	}
 }
+
+func TestTablesShrinkAfterABurstWithoutThrashing(t *testing.T) {
+	cache := newTableCache(DefaultTableBudget)
+	points := make([]cachedPoint, 600)
+	buildCount := 0
+	builder := layoutBuilder{onBuild: func() { buildCount++ }}
+	useAll := func(scale int) {
+		for i := range points {
+			usePoint(cache, &points[i], 1+scale/(i+1), builder)
+		}
+		cache.trimTables()
+	}
+	for range 10 {
+		useAll(100_000)
+	}
+	if cache.getUsedBytes() < DefaultTableBudget*3/4 {
+		t.Fatalf("%d bytes in use during a burst, expected most of the budget", cache.getUsedBytes())
+	}
+	buildCount = 0
+	for range 200 {
+		if useAll(1000); cache.getUsedBytes() > DefaultTableBudget/idleBudgetDivisor {
+			t.Fatalf("%d bytes in use at a low rate, expected at most the idle share of the budget", cache.getUsedBytes())
+		}
+	}
+	if buildCount > 2*len(points) || points[0].wideTable.Load() == nil {
+		t.Errorf("%d builds for %d keys at a steady rate, or the most used key has no table", buildCount, len(points))
+	}
+}
