@@ -132,6 +132,7 @@ func (s *Sender) dequeueBatch(tx *rib.ReadTx, selected lane) *batch {
 		return nil
 	}
 	b.copyRoutes(tx)
+	b.extendAttestations(tx)
 	s.writes = append(s.writes, b.write)
 	s.sentCount += uint64(b.write.routeCount)
 	return b

@@ -10,6 +10,9 @@ import (
 // noPosition ends a list of positions, and is the entry.item of a route that is not packed.
 const noPosition = -1
 
+// maxMergeVisitCount bounds the members that mergeGroups visits in one transaction.
+const maxMergeVisitCount = 16 << 10
+
 // packedSet is a copy of a canonical prefix set.
 type packedSet struct {
 	packed.Set
@@ -149,8 +152,23 @@ func (c *committer) findGroup(entry *entry) rib.GroupID {
 	return id
 }
 
+// mergeGroups lets stored routes share the committed attestations that also select them. Beyond maxMergeVisitCount,
+// routes keep their own until the next change to their set and path.
+func (c *committer) mergeGroups() {
+	visitedCount := 0
+	for number := 0; number < len(c.items) && visitedCount < maxMergeVisitCount; number++ {
+		item := &c.items[number]
+		for position := item.lastGroup; position != noPosition; position = c.itemGroups[position].previous {
+			if id := c.itemGroups[position].id; id != 0 {
+				visitedCount += c.tx.MergeIntoGroup(c.receiver.source, id, &item.attested)
+			}
+		}
+	}
+}
+
 // releaseGroups ends a commit.
 func (c *committer) releaseGroups() {
+	c.mergeGroups()
 	for _, group := range c.itemGroups {
 		if group.id != 0 {
 			c.tx.ReleaseGroup(group.id)

@@ -33,11 +33,12 @@ func TestBenchmarkMeasuresAStormWithAKilledRouter(t *testing.T) {
 	require.Zero(t, result.Tables.PrefixSetCount)
 }
 
-func TestAgeingLeavesSinglePrefixAttestations(t *testing.T) {
+func TestAgeingSplitsSetsByPathAndLeavesMergedAttestations(t *testing.T) {
 	result := runBenchmark(t, "--prefixes", "5000", "--signature-format", "packed", "--rollovers", "2")
 	require.Len(t, result.Storms, 2)
-	// A fresh table has under one signature for ten routes. A changed route has about two of its own.
-	require.Greater(t, result.Tables.StoredSignatureCount, result.Tables.SignedRouteCount/3)
+	// A fresh table has under one signature for ten routes. An aged one has two, and over six if none are merged.
+	require.Greater(t, result.Tables.StoredSignatureCount, result.Tables.SignedRouteCount/7)
+	require.Less(t, result.Tables.StoredSignatureCount, result.Tables.SignedRouteCount/3)
 	require.Less(t, result.Tables.PrefixSetCount, result.Tables.SignedRouteCount/10)
 }
 
