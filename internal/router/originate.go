@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
-	"net/netip"
 	"slices"
 	"strconv"
 
@@ -32,10 +31,11 @@ func loadOriginations(settings *Config) (originations []api.Origination, err err
 		if err != nil {
 			return err
 		}
-		if count, isListed := prependCounts[origination.Prefix]; isListed && count != origination.PrependCount {
+		prefix := bgp.PrefixFrom(origination.Prefix)
+		if count, isListed := prependCounts[prefix]; isListed && count != origination.PrependCount {
 			return fmt.Errorf("prefix %s is already listed with the prepend count %d", origination.Prefix, count)
 		}
-		prependCounts[origination.Prefix] = origination.PrependCount
+		prependCounts[prefix] = origination.PrependCount
 		originations = append(originations, origination)
 		return nil
 	})
@@ -60,23 +60,31 @@ func diffOriginations(previous, current []api.Origination) (changes []api.Origin
 	if len(previous) == 0 {
 		return current
 	}
-	previousCounts, currentCounts := indexPrependCounts(previous), indexPrependCounts(current)
-	for prefix, count := range currentCounts {
-		if previousCount, found := previousCounts[prefix]; !found || previousCount != count {
-			changes = append(changes, api.Origination{Prefix: prefix, PrependCount: count})
-		}
-		delete(previousCounts, prefix)
+	if slices.Equal(previous, current) {
+		return nil
 	}
-	for prefix := range previousCounts {
-		changes = append(changes, api.Origination{Prefix: prefix, Withdraw: true})
+	remainingCounts := indexPrependCounts(previous)
+	for _, origination := range current {
+		if count, found := remainingCounts[bgp.PrefixFrom(origination.Prefix)]; !found || count != origination.PrependCount {
+			changes = append(changes, origination)
+		}
+	}
+	for _, origination := range current { // A list may repeat a prefix.
+		delete(remainingCounts, bgp.PrefixFrom(origination.Prefix))
+	}
+	for _, origination := range previous {
+		if _, isRemoved := remainingCounts[bgp.PrefixFrom(origination.Prefix)]; isRemoved {
+			changes = append(changes, api.Origination{Prefix: origination.Prefix, Withdraw: true})
+		}
 	}
 	return changes
 }
 
-func indexPrependCounts(originations []api.Origination) map[netip.Prefix]uint8 {
-	counts := make(map[netip.Prefix]uint8, len(originations))
+// indexPrependCounts has keys without pointers, which the garbage collector need not scan.
+func indexPrependCounts(originations []api.Origination) map[bgp.Prefix]uint8 {
+	counts := make(map[bgp.Prefix]uint8, len(originations))
 	for _, origination := range originations {
-		counts[origination.Prefix] = origination.PrependCount
+		counts[bgp.PrefixFrom(origination.Prefix)] = origination.PrependCount
 	}
 	return counts
 }
