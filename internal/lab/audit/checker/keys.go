@@ -85,7 +85,7 @@ func (h *History) indexKeyEvents(events []api.KeyEvent) {
 		for _, k := range h.keysByASN[r.asn] {
 			k.wasDrained = k.wasDrained || isDrainComplete && k.SKI == r.OldSKI && k.revocation.requestedAt.After(r.SigningSwitchedAt)
 			if k.SKI == r.NewSKI {
-				k.isEmergencyKey = k.isEmergencyKey || r.Emergency
+				k.isEmergencyKey = k.isEmergencyKey || r.Emergency && !h.hasPassedStageGate(r)
 			} else if k.SKI == r.OldSKI ||
 				k.router == r.Router && k.revocation.requestedAt.After(r.StartedAt) && k.revocation.wasRequestedBy(r.endedAt) {
 				k.retiringAt = cmp.Or(k.retiringAt, r.StartedAt)

@@ -46,6 +46,11 @@ func (h *History) isReplacement(order *ledger.Order, k *key) bool {
 	})
 }
 
+// hasPassedStageGate reports whether r is part of an order and switched before its staging timed out, so that its island had the key.
+func (h *History) hasPassedStageGate(r *rollover) bool {
+	return r.Order != "" && r.StageSeconds < h.cycle.Seconds()/10
+}
+
 // isRevokedByOrder reports whether an order is the only reason for the revocation of k.
 func (h *History) isRevokedByOrder(k *key) bool {
 	isExpedited := func(r *rollover) bool {

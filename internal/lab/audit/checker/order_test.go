@@ -6,6 +6,7 @@ import (
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
@@ -65,4 +66,24 @@ func TestOrderedEmergencyMeetsTheOrdersDeadline(t *testing.T) {
 		}
 	}
 	runLogCases(t, []logCase{{"on time", "", finishAt(400)}, {"late", "P4: had not revoked", finishAt(403)}})
+}
+
+func TestOrderExemptsADowngradeOnlyAfterItsStagingTimedOut(t *testing.T) {
+	downgradeAfterStaging := func(seconds float64) func(*testLab) {
+		return func(l *testLab) {
+			l.addOrder(2)
+			l.addKeyEvent(102, api.EventSigningSwitched, l.newKey)
+			l.addRoute(103, transition.Route{
+				Prefix: testPrefix, Peer: "r2", PreviousState: model.RouteValid, State: model.RouteUnsigned, WasUsable: true, Usable: true,
+				Hops: []transition.Hop{{ASN: 2}, {ASN: 1}},
+			})
+			l.addView(104, []*testKey{l.newKey})
+			r := l.finishEmergency(110, 120)
+			r.Order, r.StageSeconds = "o", seconds
+			l.addView(111, nil, l.oldKey)
+		}
+	}
+	runLogCases(t, []logCase{
+		{"gate opened", "P2: valid to unsigned", downgradeAfterStaging(2)}, {"timed out", "emergency", downgradeAfterStaging(10)},
+	})
 }
