@@ -56,3 +56,24 @@ and the trust anchor, which keeps no state either, would repeat them.
 
 A lease has no time in the replicated state, and an idle CA asks the leader only every 30 s. But every CA keeps a long-poll on the ledger open at
 some replica, so the union of the replicas' open polls shows a killed CA at once. The order ends those polls, which shows a hung one 3 s later.
+
+## Measurements
+
+Single runs on a shared 32-core machine under a load of 20 to 200, with the default timers. Seconds from the order to a member's last revocation.
+
+| Run | Members; keys | Median | Slowest |
+|---|---|---|---|
+| `bench failures --federation-wide --no-faults --seed 11`, `regional`, twice | 45; 288 | 1.7, 2.5 | 2.9, 3.7 |
+| The same with the standing failures, seed 12: members without a fault | 33 | 2.3 | 2.6 |
+| All members of that run | 45; 288 | 2.3 | 109.9 |
+| `bench control --scale 0.1 --seed 5` | 155; 720 | 7.3 | 8.1 |
+
+Every audit passed, and no key was left at the deadline. In the last run the leader spent 21 ms and wrote 805 kB per router, against 15 ms and 544 kB for a
+scheduled rollover of every key, which publishes one key per router instead of two. Every cache still reads every publication, as in any rollover.
+A run at scale 0.3 failed under a load of 350 in its scheduled phase, before the order. So neither the growth nor the target's size is measured.
+
+## What failed
+
+- The audit first took orders from the lab's request log. A request can take effect without an answer, so it now reads them from the ledger.
+- It also gave an order's new keys the exemption of an emergency's, which labelled 365 and 405 prefixes that churn withdrew as lost by `emergency`. That now needs a staging that timed out.
+- The simulator's first order found a false violation: a view that brings a missing key and changes a ROA records the latter as the cause (`order-meets-late-roa-change.json`).
