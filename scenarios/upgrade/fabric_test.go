@@ -111,7 +111,7 @@ func (f *fabric) stopNode(node *inventory.Node) (start func()) {
 	f.stoppedAt = time.Now()
 	f.stoppedRole = node.Role
 	f.t.Logf("%s: stopped %s", f.stoppedAt.Format(time.StampMilli), node.ID)
-	testutil.WaitUntil(f.t, cycle, node.ID+" has exited", func() bool { return syscall.Kill(pid, 0) != nil })
+	testutil.WaitUntil(f.t, cycle, node.ID+" has exited", func() bool { return f.getPID(node) == 0 })
 	return func() {
 		f.adaptConfig(node)
 		require.NoError(f.t, f.supervisor.StartNodes(f.t.Context(), node))
