@@ -33,6 +33,8 @@ type arena struct {
 	pages []page
 	// partialPages lists, by block size, the pages that have a free block.
 	partialPages [][]uint32
+	// partialSizeCount is the number of those lists that are not empty.
+	partialSizeCount int
 	// residentPages and releasedPages have no blocks. The former still take memory.
 	residentPages, releasedPages []uint32
 	liveWords                    int
@@ -127,6 +129,9 @@ func (a *arena) addPartial(number uint32) {
 	partial := &a.partialPages[a.pages[number].blockWords]
 	a.pages[number].partialIndex = int32(len(*partial))
 	*partial = append(*partial, number)
+	if len(*partial) == 1 {
+		a.partialSizeCount++
+	}
 }
 
 func (a *arena) removePartial(page *page) {
@@ -139,6 +144,9 @@ func (a *arena) removePartial(page *page) {
 	a.pages[moved].partialIndex = page.partialIndex
 	a.partialPages[page.blockWords] = partial[:len(partial)-1]
 	page.partialIndex = -1
+	if len(partial) == 1 {
+		a.partialSizeCount--
+	}
 }
 
 // releasePages returns up to limit empty pages to the operating system.

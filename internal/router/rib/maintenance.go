@@ -9,9 +9,11 @@ import (
 const (
 	// maintenanceDelay lets a burst of changes reuse its own empty pages.
 	maintenanceDelay = time.Second
-	// Fewer empty or surplus pages than these, 4 and 8 MiB, are not worth releasing or compacting.
-	minReleasedPageCount  = 32
+	// Fewer empty or surplus pages than these, 2 and 8 MiB, are not worth releasing or compacting.
+	minReleasedPageCount  = 16
 	minCompactedPageCount = 64
+	// maxReleasedPageCount bounds the pages of one arena that a transaction releases.
+	maxReleasedPageCount = 32
 )
 
 func (t *ReadTx) countEmptyPages() (count int) {
@@ -21,16 +23,28 @@ func (t *ReadTx) countEmptyPages() (count int) {
 	return count
 }
 
-// getCompactionThreshold returns the number of surplus pages from which the table is compacted.
-func (t *ReadTx) getCompactionThreshold() int {
-	return max(minCompactedPageCount, t.words.getUsedPageCount()/3)
+// getCompactionThreshold returns the number of surplus pages from which an arena is compacted.
+func (a *arena) getCompactionThreshold(minPageCount int) int {
+	return max(minPageCount, a.getUsedPageCount()/3)
+}
+
+// mayBeFragmented compares a cheap estimate of countSurplusPages with getCompactionThreshold.
+func (a *arena) mayBeFragmented(minPageCount int) bool {
+	return a.getUsedPageCount()-a.liveWords/pageWords-a.partialSizeCount >= a.getCompactionThreshold(minPageCount)
+}
+
+func (t *ReadTx) needsMaintenance() bool {
+	for _, arena := range t.listPackedArenas() {
+		if arena.mayBeFragmented(minPackedCompactedPageCount) {
+			return true
+		}
+	}
+	return t.countEmptyPages() >= minReleasedPageCount || t.words.mayBeFragmented(minCompactedPageCount)
 }
 
 // scheduleMaintenance is called at the end of each Tx.
 func (t *Table) scheduleMaintenance() {
-	tx := &t.tx
-	if t.maintenanceTimer == nil && (tx.countEmptyPages() >= minReleasedPageCount ||
-		tx.words.getUsedPageCount()-tx.words.liveWords/pageWords >= tx.getCompactionThreshold()) {
+	if t.maintenanceTimer == nil && t.tx.needsMaintenance() {
 		t.maintenanceTimer = time.AfterFunc(maintenanceDelay, t.releaseMemory)
 	}
 }
@@ -39,23 +53,29 @@ func (t *Table) scheduleMaintenance() {
 func (t *Table) releaseMemory() {
 	for isFinished := false; !isFinished; {
 		var scope Scope
+		evacuatesPacked := false
 		isFinished = true
 		t.UpdateBulk(transition.CauseLocal, func(tx *Tx) {
+			isFinished = false
 			switch {
 			case tx.countEmptyPages() > 0:
 				for _, arena := range tx.listArenas() {
-					arena.releasePages(minReleasedPageCount)
+					arena.releasePages(maxReleasedPageCount)
 				}
-				isFinished = false
-			case tx.words.countSurplusPages() >= tx.getCompactionThreshold():
+			case tx.words.countSurplusPages() >= tx.words.getCompactionThreshold(minCompactedPageCount):
 				tx.words.startEvacuation()
 				scope = WholeTable()
-				isFinished = false
+			case tx.startPackedEvacuation():
+				evacuatesPacked = true
 			default:
 				t.maintenanceTimer = nil
+				isFinished = true
 			}
 		})
 		t.Sweep(transition.CauseLocal, scope, (*Tx).evacuateRoutes)
+		if evacuatesPacked {
+			t.evacuatePacked()
+		}
 	}
 }
 

@@ -11,7 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
 )
 
 // countResidentBytes asks the kernel how much of the table's arenas is in memory after maintenance.
@@ -70,4 +74,36 @@ func TestMemoryIsReleasedAfterGrowingPathsAreWithdrawn(t *testing.T) {
 	require.Less(t, countResidentBytes(t, table), fullSize/5)
 	table.RemoveSource(source)
 	require.Less(t, countResidentBytes(t, table), 3<<20)
+}
+
+func TestMemoryIsReleasedAfterPackedRoutesAreWithdrawn(t *testing.T) {
+	const setCount, hopCount = 100_000, 4
+	table, tx, _ := newTestTable(t)
+	source := tx.AddSource("peer", false)
+	attributes := &policy.Attributes{Hops: make([]bgpsec.Hop, hopCount)}
+	path := tx.InternPath(source, attributes, attributes)
+	attestations := drawAttestations(setCount * hopCount)
+	for number := range setCount {
+		encoding := packed.AppendSet(nil, []bgp.Prefix{makePrefix(number)})
+		set := tx.InternSet(&packed.Set{Hash: packed.HashSet(encoding), Encoding: encoding}, 1)
+		group := tx.AddGroup(path, policy.ReasonAccepted, set, attestations[number*hopCount:][:hopCount])
+		tx.Announce(source, &Announcement{Prefix: makePrefix(number), Path: path, State: model.RouteValid, Member: Member{Group: group}})
+		tx.ReleaseGroup(group)
+		tx.ReleaseSet(set)
+	}
+	fullSize := countResidentBytes(t, table)
+
+	// Every page keeps some routes, so only compaction can release it.
+	for index := range Index(setCount) {
+		if index%10 > 0 {
+			tx.Withdraw(source, index)
+		}
+	}
+	require.Less(t, countResidentBytes(t, table), fullSize/5)
+	for number := 0; number < setCount; number += 10 {
+		group := tx.GetBest(Index(number)).Group
+		require.Equal(t, attestations[number*hopCount:][:hopCount], tx.AppendAttestations(nil, group, hopCount))
+		hash := packed.HashSet(packed.AppendSet(nil, []bgp.Prefix{makePrefix(number)}))
+		require.Equal(t, tx.GetGroupSet(group), tx.FindSet(&hash))
+	}
 }

@@ -181,6 +181,16 @@ func TestPackedRoutesAgreeWithModel(t *testing.T) {
 		case step%500 == 0:
 			tx.words.startEvacuation()
 			table.Sweep(transition.CauseLocal, WholeTable(), (*Tx).evacuateRoutes)
+		case step%50 == 0:
+			for _, arena := range tx.listPackedArenas() {
+				if m.random.IntN(3) > 0 {
+					arena.startEvacuation()
+				}
+			}
+			table.evacuatePacked()
+			for _, arena := range tx.listPackedArenas() {
+				require.False(t, slices.ContainsFunc(arena.pages, func(p page) bool { return p.isEvacuating && p.liveWords > 0 }))
+			}
 		case choice < 3:
 			m.announceSet(sourceNumber, setNumber)
 		case choice < 8:

@@ -46,7 +46,7 @@ type ReadTx struct {
 	nextHops   interner[policy.NextHop, nextHopValue]
 	keys       interner[model.KeyID, keyValue]
 	sourceKeys interner[sourceKeyID, sourceKeyValue]
-	// groups, sets and attestations hold packed routes' signatures. They are not compacted.
+	// groups, sets and attestations hold packed routes' signatures.
 	groups       arena
 	sets         setStore
 	attestations attestationStore
