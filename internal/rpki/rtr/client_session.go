@@ -125,7 +125,8 @@ func (s *clientSession) receiveTransfer(pending *transfer) (*Update, error) {
 			return nil, newError(CodeCorruptData, "attestation of position %+v is invalid: %v", s.attestation.Position, err)
 		}
 	}
-	return &pending.result, s.checkRevocation((*identity.Credentials).CheckRevocation)
+	// A pointer into pending would keep its base alive, and so every earlier Update of the session.
+	return new(pending.result), s.checkRevocation((*identity.Credentials).CheckRevocation)
 }
 
 // waitForNotify returns nil after a Serial Notify or at deadline.
