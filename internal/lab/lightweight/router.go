@@ -131,9 +131,10 @@ func (r *reportingRouter) updateState(change func()) {
 		next.Position, next.Fresh = r.view.Position, r.view.ComputeFreshTime(model.Cycle(r.settings.Cycle), clock.Now()) > 0
 		next.DegradedASNs = r.view.DegradedASNs
 	}
-	details := *next.Details
-	details.SigningSKI = r.signer.GetStatus().SigningSKI
-	next.Details = &details
+	if ski := r.signer.GetStatus().SigningSKI; ski != next.Details.SigningSKI { // A session sends the details when the pointer changes.
+		next.Details = new(*next.Details)
+		next.Details.SigningSKI = ski
+	}
 	var probes []api.Probe
 	for _, session := range r.sessions {
 		probes = sortedset.Union(probes, session.probes, rtr.CompareProbes)
