@@ -7,13 +7,25 @@ import (
 	"pathseal.example/pathseal/internal/revocation"
 )
 
-// RemoveRevokedKeys returns keys without those that have a record. It does not modify keys.
+// RemoveRevokedKeys returns keys, which must be sorted, without those that have a record. It does not modify keys.
 func RemoveRevokedKeys(keys []Key, records revocation.Set) []Key {
-	isRevoked := func(key Key) bool { return records.FindRecord(key.KeyID) != nil }
-	if slices.ContainsFunc(keys, isRevoked) {
-		return slices.DeleteFunc(slices.Clone(keys), isRevoked)
+	var remaining []Key
+	start := 0 // of the keys that are not copied yet
+	for index := 0; index < len(keys) && len(records) > 0; {
+		order := records[0].Compare(keys[index].KeyID)
+		if order < 0 {
+			records = records[1:]
+			continue
+		}
+		if order == 0 {
+			remaining, start = append(slices.Grow(remaining, len(keys)-start), keys[start:index]...), index+1
+		}
+		index++
 	}
-	return keys
+	if start == 0 {
+		return keys
+	}
+	return append(remaining, keys[start:]...)
 }
 
 // ListRetiredKeys returns, sorted, the keys whose scheduled revocation has followed revokedAfter.
