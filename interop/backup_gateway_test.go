@@ -75,6 +75,19 @@ func TestLostSessionMovesALargeTableWithoutWritingRoutes(t *testing.T) {
 	assert.Equal(t, writeCount, r.fetchKernelWriteCount())
 }
 
+func TestRoutesWhoseBackupIsKnownAreWrittenOnce(t *testing.T) {
+	r := startBorderRouter(t, kernelSettings)
+	groups := generateTable(rand.New(rand.NewPCG(1, 0)), groupedRouteCount, drawUsualPrefix)
+	r.backup.sendMessages(encodeTable(groups, []uint32{64502, 64502}, "198.19.2.2", "2001:db8:ff:2::2"))
+	r.waitForRouteCount("dev backup", groupedRouteCount)
+	writeCount := r.fetchKernelWriteCount()
+	r.primary.sendMessages(encodeTable(groups, []uint32{64501}, "198.19.1.2", "2001:db8:ff:1::2"))
+	r.waitForRouteCount("dev backup weight 1 ", groupedRouteCount)
+	r.checkGateways(groups, "198.19.1.2", "2001:db8:ff:1::2")
+	// Up to two batches of each family precede its group, and one batch of the first table may not have been counted yet.
+	assert.LessOrEqual(t, r.fetchKernelWriteCount()-writeCount, groupedRouteCount+5*1024)
+}
+
 func TestWithdrawnRouteIsNoLongerABackup(t *testing.T) {
 	r := startBorderRouter(t, kernelSettings)
 	for _, group := range r.loadTablesWithBackups() {

@@ -86,7 +86,12 @@ func measureKernelTable(b *testing.B, groups []routeGroup, installsBackups bool,
 	primaryHost.runIP("link set dev router up")
 	primary = primaryHost.dialRouter("198.19.1.1", 64501)
 	messages = encodeTable(groups, []uint32{64501}, "198.19.1.2", "2001:db8:ff:1::2")
+	startSeconds := router.readCPUSeconds()
 	returnTime := router.timeKernelChange(groups, "primary", func() { primary.sendMessages(messages) })
+	if installsBackups {
+		router.waitForRouteCount("dev backup weight 1 ", fullTableSize)
+		b.ReportMetric(router.readCPUSeconds()-startSeconds, "return-with-backups-cpu-s")
+	}
 	b.ReportMetric(returnTime.Seconds(), "return-s")
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(installTime.Seconds(), "install-s")

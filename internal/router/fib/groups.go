@@ -52,8 +52,9 @@ type groups struct {
 	numberByKey map[groupKey]uint8
 	// numberByIndex holds the group of each prefix's kernel route.
 	numberByIndex []uint8
-	// demand counts the routes of each key that has no group.
-	demand map[groupKey]int
+	// demand counts the routes of each key that has no group. dueKeys holds those whose count has reached minGroupRouteCount.
+	demand  map[groupKey]int
+	dueKeys []groupKey
 }
 
 func (g *groups) getInstalled(index rib.Index) uint8 {
@@ -82,17 +83,17 @@ func (g *groups) selectGroup(index rib.Index, key *groupKey) uint8 {
 	}
 	number := g.numberByKey[*key]
 	if number == 0 && (len(g.demand) < maxCountedKeys || g.demand[*key] > 0) {
-		g.demand[*key]++
+		if g.demand[*key]++; g.demand[*key] == minGroupRouteCount {
+			g.dueKeys = append(g.dueKeys, *key)
+		}
 	}
 	return number
 }
 
-// createGroups gives a group to each key with enough demand. Routes work without one, so an error only needs logging.
+// createGroups gives a group to each of dueKeys. Routes work without one, so an error only needs logging.
 func (g *groups) createGroups() (isCreated bool, err error) {
-	for key, routeCount := range g.demand {
-		if routeCount < minGroupRouteCount {
-			continue
-		}
+	for _, key := range g.dueKeys {
+		delete(g.demand, key)
 		number := 1 + slices.IndexFunc(g.byNumber[1:], func(candidate group) bool { return candidate.id == 0 })
 		id := g.monitor.table<<tableIDShift | (1<<(tableIDShift-1)+rand.Uint32N(1<<(tableIDShift-1)))&^(idsPerGroup-1)
 		if number == 0 || g.ownsObject(id) {
@@ -107,8 +108,13 @@ func (g *groups) createGroups() (isCreated bool, err error) {
 		g.numberByKey[key] = uint8(number)
 		isCreated = true
 	}
-	clear(g.demand)
+	g.dueKeys = nil
 	return isCreated, err
+}
+
+func (g *groups) resetDemand() {
+	clear(g.demand)
+	g.dueKeys = nil
 }
 
 func (g *groups) ownsObject(id uint32) bool {

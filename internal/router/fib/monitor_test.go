@@ -271,7 +271,7 @@ func TestRefusedGatewayOfANexthopGroupIsDetectedWithoutAWrite(t *testing.T) {
 	nextHop := parseNextHop("fe80::2")
 	nextHop.Interface = uint32(h.east.Attrs().Index)
 	require.True(t, writer.tracker.OnNextHopAdded(nil, nextHop))
-	writer.groups.demand[groupKey{pair: gatewayPair{writer.tracker.nextHops[nextHop].gateway, backup}}] = minGroupRouteCount
+	writer.groups.dueKeys = []groupKey{{pair: gatewayPair{writer.tracker.nextHops[nextHop].gateway, backup}}}
 	_, err = writer.groups.createGroups()
 	require.NoError(t, err)
 

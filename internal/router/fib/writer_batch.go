@@ -33,6 +33,10 @@ func (w *Writer) dequeueRoutes(tx *rib.ReadTx) bool {
 }
 
 func (w *Writer) writeBatch(kernel *kernelTable) {
+	// The rest of a large change is then written once, and only its first routes are written again.
+	if w.createDueGroups() {
+		w.needsBackupScan.Store(true)
+	}
 	var lostSources []*rib.Source
 	w.accessQueues(func(*rib.ReadTx) { lostSources, w.lostSources = w.lostSources, nil })
 	w.groups.dropFailedGateways(lostSources)
@@ -121,11 +125,16 @@ func (w *Writer) refreshBackups() {
 func (w *Writer) regroupRoutes() {
 	for needsScan := true; needsScan; {
 		w.queueChangedGroups()
-		var err error
-		needsScan, err = w.groups.createGroups()
-		w.logGroupError(err)
+		needsScan = w.createDueGroups()
 	}
+	w.groups.resetDemand()
 	notify.Send(w.signal)
+}
+
+func (w *Writer) createDueGroups() (isCreated bool) {
+	isCreated, err := w.groups.createGroups()
+	w.logGroupError(err)
+	return isCreated
 }
 
 func (w *Writer) logGroupError(err error) {
@@ -138,7 +147,7 @@ func (w *Writer) logGroupError(err error) {
 
 func (w *Writer) queueChangedGroups() {
 	w.groups.dropFailedGateways(nil)
-	clear(w.groups.demand)
+	w.groups.resetDemand()
 	w.scanIndexes(func(tx *rib.ReadTx, index rib.Index) {
 		key := w.tracker.findGateways(tx, index)
 		if w.groups.selectGroup(index, &key) != w.groups.getInstalled(index) {
