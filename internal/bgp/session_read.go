@@ -131,7 +131,7 @@ func (s *Session) setHoldDeadline() {
 func (in *sessionInput) readSocket(descriptor uintptr) bool {
 	in.selectBuffer(in.isBusy)
 	in.readErr = in.readOnce(descriptor)
-	if errors.Is(in.readErr, syscall.EAGAIN) {
+	if in.readErr == syscall.EAGAIN { //nolint:errorlint // It is never wrapped, and errors.Is took 2% of an update's time.
 		in.selectBuffer(false)
 		return false
 	}
@@ -156,7 +156,7 @@ func (in *sessionInput) readOnce(descriptor uintptr) error {
 			return nil
 		case err == nil:
 			return errClosedByPeer
-		case !errors.Is(err, syscall.EINTR):
+		case err != syscall.EINTR: //nolint:errorlint // See readSocket.
 			return err
 		}
 	}

@@ -24,12 +24,8 @@ type committer struct {
 // commit stores either the deferred entries or the others. Only compact re-signs that match no stored route stay deferred.
 func (b *batch) commit(isDeferred, isBulk bool) {
 	r := b.receiver
-	update := r.table.Update
-	if isBulk {
-		update = r.table.UpdateBulk
-	}
 	var exceedsLimit, mustWait bool
-	update(b.cause, func(tx *rib.Tx) {
+	update := func(tx *rib.Tx) {
 		r.pipeline.options.BeforeCommit(tx)
 		c := committer{batch: b, tx: tx, lastIndex: rib.Index(r.lastIndex.Load())}
 		// A compact re-sign keeps the stored result of the import.
@@ -40,7 +36,12 @@ func (b *batch) commit(isDeferred, isBulk bool) {
 		r.pipeline.resignSegmentCount.Add(c.resignSegmentCount)
 		exceedsLimit = c.isTableFull || r.exceedsPrefixLimit(&tx.ReadTx)
 		mustWait = !isDeferred && len(r.deferred.overtaken) > maxOvertakenCount
-	})
+	}
+	if isBulk { // A method value would move update and its variables to the heap.
+		r.table.UpdateBulk(b.cause, update)
+	} else {
+		r.table.Update(b.cause, update)
+	}
 	if exceedsLimit && b.session != nil {
 		b.session.Close(ErrPrefixLimit)
 	}

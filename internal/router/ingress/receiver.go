@@ -114,43 +114,63 @@ func (r *Receiver) ProcessUpdates(messages []bgp.Message) error {
 	for index := 0; index < len(messages) && size < minLargeInputSize; index++ {
 		size += len(messages[index].Body)
 	}
-	return r.processBodies(r.session.Encoding, size >= minLargeInputSize, func(yield func([]byte) bool) {
-		for index := range messages {
-			if !yield(messages[index].Body) {
-				return
-			}
-		}
-	})
+	parser := r.newUpdateParser(r.session.Encoding, size >= minLargeInputSize)
+	for index := 0; index < len(messages) && parser.addBody(messages[index].Body); {
+		index++
+	}
+	return parser.finishParsing()
 }
 
-func (r *Receiver) processBodies(encoding bgp.Encoding, isLarge bool, bodies iter.Seq[[]byte]) (err error) {
+// updateParser divides UPDATE bodies into batches, and processes those.
+type updateParser struct {
+	// current is nil once the session has closed.
+	current  *batch
+	encoding bgp.Encoding
+	isLarge  bool
+	err      error
+}
+
+func (r *Receiver) newUpdateParser(encoding bgp.Encoding, isLarge bool) updateParser {
 	current := r.newUpdateBatch(isLarge)
 	current.isBulk = current.startTime-r.sessionStartTime < sessionStartDuration
-	for body := range bodies {
-		if err = current.addMessage(body, encoding); err != nil {
-			break
-		}
-		if isEndOfRIB, family := current.update.EndOfRIB, current.update.EndOfRIBFamily; isEndOfRIB || len(current.entries) >= maxBatchSize {
-			current.process()
-			if isEndOfRIB && r.session != nil {
-				r.receiveEndOfRIB(family)
-			}
-			if r.session != nil && r.session.Err() != nil {
-				return nil
-			}
-			current = r.newUpdateBatch(isLarge)
-			current.isBulk = true
-		}
+	return updateParser{current: current, encoding: encoding, isLarge: isLarge}
+}
+
+// addBody returns false if no further body may follow.
+func (p *updateParser) addBody(body []byte) bool {
+	current, r := p.current, p.current.receiver
+	if p.err = current.addMessage(body, p.encoding); p.err != nil {
+		return false
 	}
-	current.process()
-	return err
+	if isEndOfRIB, family := current.update.EndOfRIB, current.update.EndOfRIBFamily; isEndOfRIB || len(current.entries) >= maxBatchSize {
+		current.process()
+		if isEndOfRIB && r.session != nil {
+			r.receiveEndOfRIB(family)
+		}
+		if r.session != nil && r.session.Err() != nil {
+			p.current = nil
+			return false
+		}
+		p.current = r.newUpdateBatch(p.isLarge)
+		p.current.isBulk = true
+	}
+	return true
+}
+
+func (p *updateParser) finishParsing() error {
+	if p.current != nil {
+		p.current.process()
+	}
+	return p.err
 }
 
 // ReplaceRoutes replaces all routes of a receiver that has no sessions with those of UPDATE bodies.
 func (r *Receiver) ReplaceRoutes(encoding bgp.Encoding, bodies iter.Seq[[]byte]) (err error) {
 	r.runPaused(func() {
 		r.table.Update(transition.CauseUpdate, func(tx *rib.Tx) { tx.RetainRoutes(r.source) })
-		err = r.processBodies(encoding, true, bodies)
+		parser := r.newUpdateParser(encoding, true)
+		bodies(parser.addBody)
+		err = parser.finishParsing()
 		r.dropRetained(transition.CauseUpdate, allFamilies)
 	})
 	return err
