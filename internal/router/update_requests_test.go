@@ -45,8 +45,9 @@ func TestRepeatedUpdateRequestsCoalesce(t *testing.T) {
 func TestRepeatedMemberRequestsCoalesce(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	h.config.SignatureFormat = model.FormatPacked
-	_, downstream := h.startPackedFabric()
+	upstream, downstream := h.startPackedFabric()
 	h.originatePrefixes(0, 20, api.Origination{})
+	upstream.waitForPacked(20, h.key) // checkRequestLimit counts the routes sent to all peers.
 	downstream.waitForPacked(20, h.key)
 	request := packed.Request{Set: downstream.getPackedRoutes()[makePrefix(0)].getHash(), Members: makeBitmap(0, 1)}
 	h.checkRequestLimit(&downstream.testPeer, packed.AppendRequests(nil, []packed.Request{request}))
