@@ -69,8 +69,27 @@ On the redesigned code, new seeds found that `key revoke` reached routers before
 inside their allowance for clock skew. The audit now dates a revocation from the request. The scenarios of 11, 283, 355, 363 and 444 pass there, and are saved as tests.
 Another seed found that a new CA waits for its calls to an unreachable router before it runs an emergency; that is a known issue.
 
+## Lab tests on virtual time
+
+On two cores one real lab runs at a time, and most of its time is waiting. So the supervisor got a replaceable launcher, the proxies use package `host`,
+and the whole `testing.M` runs in the bubble, because `synctest.Test` allows no subtests. A test opts in with one call, and is otherwise unchanged.
+
+A lab costs 2 to 3 CPU seconds to start and about 0.15 for each virtual second, on a saturated machine. The profile is flat: RSA key generation is 11%
+and TLS handshakes 7%. So only tests of 5 s or more were moved, and only those that passed with seeds 1, 2 and 3: 45 tests and 20 of the 21 scenario files.
+The files other than `revocation-during-resign` wait 2,600 s in all their variants, and take about 630 CPU seconds instead.
+`path-rollovers`, `forgeries` and `replay` also keep their variant with mixed formats on real processes.
+
+Three tests that pass on real processes saw routers without routes on virtual time. They were not traced, and stay on real processes:
+
+| Test | Observation |
+|---|---|
+| `TestRouterThatRestartsWithoutCachesGetsItsFirstViewThroughTheRelay` | `b` is killed twice within 0.5 s, and `c` has no route |
+| `TestRestartedRouterIgnoresViewReadBeforeItsStart` | `b` renegotiates BGPsec twice within 0.1 s, and `c` and `l` have no route |
+| `TestChainOfCutOffRoutersKeepsRoutesAndRejectsForgeries`, packed | In one of two interleavings, `e` has only invalid routes under a fresh view |
+
+The tests with a mock standard peer get no routes on virtual time, even if the mock dials through `host`; the cause is not known.
+
 ## What failed
 
 - The first model required a replaced key to leave every view within a cycle. A retired key may stay for 1.5.
 - The audit knows nothing of revocations by the federation, so such scenarios have only the model as a judge.
-- No real-time test was moved. Most use signals, mock peers on real sockets or other programs, and a lab with 3 s cycles is bound by CPU rather than by waiting.

@@ -121,6 +121,9 @@ func sumRouteWork(t *testing.T, lab *inventory.Inventory) (count uint64) {
 }
 
 func TestOverlappingCAKeyRolloversResumeAfterDiskLossAndTouchNoRoute(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	t.Parallel()
 	lab := startLab(t, true, "--roas")
 	wipeNode := func(id string) {

@@ -5,10 +5,14 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
 func TestScheduledSwitchWaitsForACutOffRouterUntilItHealsOrDies(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	t.Parallel()
 	for _, name := range []string{"a", "b", "c"} {
 		t.Run(name+" is cut off", func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -24,6 +25,9 @@ func (l *testLab) runDryRun(router string, flags ...string) (result api.DryRun, 
 }
 
 func TestDryRunCountsRoutesAndNamesRisksWithoutChangingAnything(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startStarWithStrictRouter(t)
 	before := getRolloverStatus(t, star.Inventory, "a")
 	for _, flags := range [][]string{nil, {"--emergency"}} {

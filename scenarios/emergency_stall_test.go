@@ -89,6 +89,9 @@ func TestEmergencyContinuesWhileResignsAreSentToASlowPeer(t *testing.T) {
 
 // The partition lasts twice 0.1 cycle, but less than the hold time.
 func TestEmergencyOutlastsAPartitionThatTheSessionSurvives(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	const cycle = 20 * time.Second
 	lab := initPair(t, 100, "--cycle", cycle.String(), "--hold-time", "9s")
 	labtest.UpLab(t, lab.Inventory)

@@ -32,6 +32,9 @@ func (s *starLab) prependPrefix(names ...string) {
 }
 
 func TestCutOffTransitRouterKeepsRoutesThroughTwoRollovers(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	runInBothFormats(t, checkCutOffTransitRouter)
 }
 
@@ -51,6 +54,9 @@ func checkCutOffTransitRouter(t *testing.T, formatFlag string) {
 }
 
 func TestFirstKeyLosesNoRouteBehindCutOffRouter(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startStar(t, false)
 	star.rollKey("a", "--emergency", "--quarantine")
 	star.waitForBest(starUnsigned, "b", "c", "l")
@@ -64,6 +70,9 @@ func TestFirstKeyLosesNoRouteBehindCutOffRouter(t *testing.T) {
 
 // b and b2 are clients of the two reflectors, so d's routes cross one of them.
 func TestCutOffReflectorsKeepRoutesOfTheirClients(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startStar(t, true, "--route-reflectors")
 	star.watchRoutes("b2", "d")
 	assert.Equal(t, api.DrainComplete, star.rollKey("a").DrainResult)
@@ -133,6 +142,9 @@ func TestRestartedRouterIgnoresViewReadBeforeItsStart(t *testing.T) {
 }
 
 func TestKeyThatReturnsAfterManifestExpiryLosesNoRouteBehindLaggingCaches(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := initStar(t, false)
 	star.editConfig("ca:64500", "key_file", "manifest_lifetime = '21s'\nkey_file")
 	labtest.UpLab(t, star.Inventory)
@@ -150,6 +162,9 @@ func TestKeyThatReturnsAfterManifestExpiryLosesNoRouteBehindLaggingCaches(t *tes
 }
 
 func TestCutOffRouterRollsItsOwnKeyByGoingUnsigned(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startStar(t, false)
 	star.watchRoutes("b", "c", "l")
 	heal := star.cutOffRouters("router:b")

@@ -58,6 +58,9 @@ func startStarWithStrictRouter(t *testing.T) *starLab {
 }
 
 func TestRolloverWaitsForCutOffRouterWhileAnotherRejectsUnsignedRoutes(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	t.Parallel()
 	for _, name := range []string{"a", "b"} {
 		t.Run(name+" is cut off", func(t *testing.T) {
@@ -101,6 +104,9 @@ func TestStatusTellsAPausedRouterFromItsCutOffCaches(t *testing.T) {
 }
 
 func TestResultNamesTheRouterThatConfirmedNeitherDrainNorRevocation(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startStar(t, false)
 	star.cutOffRouters("router:c")
 	result := star.waitForResult(star.startRollover())
@@ -110,6 +116,9 @@ func TestResultNamesTheRouterThatConfirmedNeitherDrainNorRevocation(t *testing.T
 }
 
 func TestEmergencyOnASignerThatCannotBeToldIsNotShownAsClean(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startStar(t, false)
 	heal := star.isolateExceptBGP("router:a")
 	result := star.waitForResult(star.startRollover("--emergency"))

@@ -54,6 +54,9 @@ func (stalledPeer) Serve(session *bgp.Session) error {
 }
 
 func TestStalledPeerHoldsNoGateOfAKeyThatItWasNeverSent(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := initStar(t, false, "--hold-time", "90s", "--signature-format", "bgpsec")
 	star.editConfig("router:c", "[[peer]]", "[[peer]]\naddress = '127.0.0.1:1'\nasn = 64999\nrole = 'provider'\npassive = true\n\n[[peer]]")
 	speaker, err := bgp.NewSpeaker(bgp.SpeakerConfig{

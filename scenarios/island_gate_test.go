@@ -114,6 +114,9 @@ func TestRouterOfAnotherIslandDelaysNoRolloverWithDefaultTimers(t *testing.T) {
 }
 
 func TestFirstKeyAndEndOfQuarantineDoNotWaitForAnotherIsland(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	s := initIslands(t, stubCustomer)
 	labtest.UpLab(t, s.Inventory)
 	s.crashNode("router:y")
@@ -152,6 +155,9 @@ func TestStoppedRouterOfTheIslandDelaysNoRolloverThatItsPeersRetainNoRouteOf(t *
 }
 
 func TestFederationExemptsARouterThatHoldsAGate(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	s := initIslands(t, stubCustomer)
 	labtest.UpLab(t, s.Inventory)
 	s.cutOffRouters("router:c")

@@ -95,6 +95,9 @@ func TestEmergencyFinishesOnTheStandbyWhileTheFirstCAIsDead(t *testing.T) {
 }
 
 func TestTakeoverAtEachMilestoneOfARolloverKeepsThePromises(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	runWithAndWithoutPush(t, func(t *testing.T, push bool) {
 		lab := startLab(t, push, "--standby-cas")
 		labtest.RunJSON(t, nil, "lab", "run", lab.Directory, "--events", "standby/takeovers.json")

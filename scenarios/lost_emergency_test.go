@@ -16,6 +16,9 @@ import (
 )
 
 func TestScheduledRolloverDoesNotRetireTheKeyOfALostEmergency(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	p := startCAPair(t)
 	leakedSKI := p.first.getRouterStatus("r4").ActiveSKI
 	// No cache can read the new key, so the scheduled rollover is recorded and does not switch.
@@ -43,6 +46,9 @@ func TestScheduledRolloverDoesNotRetireTheKeyOfALostEmergency(t *testing.T) {
 }
 
 func TestSuccessorCarriesOutAQuarantineThatOnlyAnIsolatedCAAccepted(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	p := startCAPair(t)
 	leakedSKI := p.first.getRouterStatus("r4").ActiveSKI
 	p.first.blockConnections(func(connection inventory.Connection) bool { return connection.Source == p.first.node.ID })

@@ -13,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -28,6 +29,9 @@ func (m publishingMember) readManifest() (manifest *rpki.Manifest) {
 }
 
 func TestThisUpdateIncreasesWithEveryManifestAfterALongBurst(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	// This is the state that thousands of publications in quick succession leave.
 	m.killNode(m.node)

@@ -81,6 +81,9 @@ func TestRouterOfAnotherMemberDoesNotDelayAnEmergency(t *testing.T) {
 }
 
 func TestScheduledDrainWaitsWhileAllRoutersAreSilent(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	lab := startMemberLab(t, 3*time.Second)
 	oldSKI := lab.waitUntilIdle().ActiveSKI
 	heal := lab.blockConnections(func(connection inventory.Connection) bool { return connection.Kind == inventory.KindRRDP })
@@ -96,6 +99,9 @@ func TestScheduledDrainWaitsWhileAllRoutersAreSilent(t *testing.T) {
 }
 
 func TestStatusExplainsAGateThatACutOffRouterHolds(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	lab := startMemberLab(t, 3*time.Second)
 	connections := scenario.ListCutConnections(lab.Inventory, scenario.ScopeView, lab.FindNode("router:r5"))
 	lab.blockConnections(func(connection inventory.Connection) bool { return slices.Contains(connections, connection) })
@@ -110,6 +116,9 @@ func TestStatusExplainsAGateThatACutOffRouterHolds(t *testing.T) {
 }
 
 func TestEmergencyOnAStoppedRouterStaysInTheHistory(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	lab := startMemberLab(t, 3*time.Second)
 	oldSKI := lab.waitUntilIdle().ActiveSKI
 	lab.killNode(lab.router)

@@ -31,6 +31,9 @@ import (
 )
 
 func TestUnpublishedRevocationIsNotReportedAsDone(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	lab := startMemberLab(t, 3*time.Second)
 	ski := lab.waitUntilIdle().ActiveSKI
 	heal := lab.blockConnections(func(connection inventory.Connection) bool {
@@ -57,6 +60,9 @@ func TestUnpublishedRevocationIsNotReportedAsDone(t *testing.T) {
 }
 
 func TestAcceptedEmergencyAndHistorySurviveTheLossOfTheCA(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	lab := startMemberLab(t, 10*time.Second)
 	lab.runJSON(nil, "rollover", "start", "r4", "--wait")
 	ski := lab.waitUntilIdle().ActiveSKI

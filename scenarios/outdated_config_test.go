@@ -65,6 +65,9 @@ func TestOutdatedConfigurationKeepsARouterEnrolled(t *testing.T) {
 }
 
 func TestIntendedRemovalRevokesARoutersKeys(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	t.Parallel()
 	for name, removeRouter := range map[string]func(publishingMember){
 		"edit and reload": func(m publishingMember) {

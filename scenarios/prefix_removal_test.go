@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -55,6 +56,9 @@ func TestPrefixRemovalWaitsUntilNoOtherPrefixSharesItsROA(t *testing.T) {
 }
 
 func TestMemberCannotDelayAPrefixRemovalBeyondTheManifestLifetime(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	anchor := publishingMember{m.testLab, m.FindNode("ca:ta")}
 	anchor.extendConfig(`manifest_lifetime = "14s"`, "")

@@ -92,6 +92,9 @@ func TestCAOfALargeMemberReissuesTheROAsThatSharedARemovedPrefix(t *testing.T) {
 }
 
 func TestFederationIsAlarmedBeforeAStoppedCAsManifestExpires(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	m.extendConfig(`manifest_lifetime = "28s"`, "")
 	m.restartCA()

@@ -33,6 +33,9 @@ const reflectorScenario = `{"cycle_count": 100, "stop_when_idle": true, "events"
 	 "updates": [[0, "withdraw", "10.0.1.0/24", 64501, 0], [0.3, "announce", "10.0.1.0/24", 64501, 1]]}]}`
 
 func TestReflectorsKeepSignaturesAndMayDieDuringARollover(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	runInBothFormats(t, checkReflectorsDuringRollovers)
 }
 

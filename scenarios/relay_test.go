@@ -67,6 +67,9 @@ func (s *starLab) countSessions(name string) (count int) {
 
 // Only a has caches. e is three relays away from them, and d's path crosses iBGP.
 func TestRoutersWithoutCachesStayFreshAndValidThroughRollovers(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	runInBothFormats(t, func(t *testing.T, formatFlag string) {
 		for _, pushFlag := range []string{"--push=true", "--push=false"} {
 			t.Run(pushFlag, func(t *testing.T) { checkRelayedRouters(t, formatFlag, pushFlag) })
@@ -106,6 +109,9 @@ func checkRelayedRouters(t *testing.T, initArguments ...string) {
 }
 
 func TestInternalPeerRelaysTheNetworksOwnCache(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startStar(t, true, "--route-reflectors")
 	star.watchValidRoutes("b2", "d")
 	restarts := []func(){star.crashNode("cache:backup-0"), star.crashNode("cache:backup-1")}
@@ -148,6 +154,9 @@ func TestRouterThatRestartsWithoutCachesGetsItsFirstViewThroughTheRelay(t *testi
 
 // b has a path through a and one through c.
 func TestRelayThatStallsOrDiesIsReplaced(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	runInBothFormats(t, func(t *testing.T, formatFlag string) {
 		star := startStar(t, false, formatFlag)
 		stallRelay := func(name string) (resume func()) {
@@ -188,6 +197,9 @@ func TestSlowRelaysDoNotEndEveryRelayedSession(t *testing.T) {
 }
 
 func TestRelayCanBeTurnedOff(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := initStar(t, false)
 	editSettings(star.testLab, star.FindNode("router:c"), func(settings *router.Config) { settings.Peers[0].Relay = new(false) })
 	labtest.UpLab(t, star.Inventory)
@@ -199,6 +211,9 @@ func TestRelayCanBeTurnedOff(t *testing.T) {
 }
 
 func TestMissingFederationCacheRaisesAlarms(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startStar(t, false)
 	node := star.FindNode("router:c")
 	editSettings(star.testLab, node, func(settings *router.Config) { settings.Caches = settings.Caches[:1] })

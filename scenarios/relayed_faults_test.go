@@ -40,6 +40,9 @@ func TestRouterWithoutCachesRollsItsOwnKeySigned(t *testing.T) {
 }
 
 func TestSignerWithoutCachesAndCALearnsOfItsRevocation(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startStar(t, false)
 	heal := star.blockCaches("b")
 	reconnectCA := star.blockConnections(func(connection inventory.Connection) bool {

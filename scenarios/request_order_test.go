@@ -86,6 +86,9 @@ func TestOnlyARequestMadeAfterAQuarantineLiftsIt(t *testing.T) {
 }
 
 func TestEmergencyAtACutOffCAMovesToItsSuccessor(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	t.Parallel()
 	for name, reachesRouter := range map[string]bool{"after the switch": true, "before the switch": false} {
 		t.Run(name, func(t *testing.T) { checkEmergencyAtACutOffCA(t, reachesRouter) })
@@ -151,6 +154,9 @@ func TestKeyThatALostEmergencyReplacedIsNotRetired(t *testing.T) {
 }
 
 func TestHourOfARequestIncludesItsWaitForTheStandby(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	t.Parallel()
 	for name, formatArguments := range map[string]func(model.SKI) []string{
 		"emergency":  func(model.SKI) []string { return []string{"rollover", "start", "r4", "--emergency", "--wait"} },

@@ -72,6 +72,9 @@ func TestRevokedMemberKeepsItsOriginsUntilTheFederationEndsThem(t *testing.T) {
 }
 
 func TestMemberWhoseCAStaysDownKeepsItsOriginsUntilItReturns(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startCoveredStar(t)
 	star.watchRoutes("b", "c", "l")
 	keyCount := testutil.Must(star.fetchStatus("b")).View.KeyCount
@@ -85,6 +88,9 @@ func TestMemberWhoseCAStaysDownKeepsItsOriginsUntilItReturns(t *testing.T) {
 }
 
 func TestRouterBehindCutOffCachesKeepsEveryOrigin(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startCoveredStar(t)
 	star.watchRoutes("b", "c", "l")
 	heal := star.partitionNodes(scenario.ScopeRepository, star.FindNode("router:b").Caches...)

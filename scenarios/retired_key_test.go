@@ -8,6 +8,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -33,6 +34,9 @@ func TestRoutesOfAPeerThatNeverResignsGoAfterTheirRetirement(t *testing.T) {
 }
 
 func TestRouterThatTheDrainSkippedKeepsItsRoutesWhenItHealsBeforeTheResignsArrive(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startStar(t, true, "--hold-time", "30s") // It outlasts the drain's fixed wait.
 	star.watchRoutes("c", "e")
 	heal := star.cutOffRouters("router:b", "router:c")

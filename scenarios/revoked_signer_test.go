@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/lab/scenario"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -26,6 +27,9 @@ func (s *starLab) isolateExceptBGP(id string) (heal func()) {
 }
 
 func TestSignerThatCannotLearnOfItsRevocationStaysReachableUnsigned(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := startStar(t, false)
 	heal := star.isolateExceptBGP("router:b")
 	star.rollKey("b", "--emergency")
@@ -37,6 +41,9 @@ func TestSignerThatCannotLearnOfItsRevocationStaysReachableUnsigned(t *testing.T
 }
 
 func TestSignerThatStopsSigningReadmitsNoRouteWithARevokedEarlierHop(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	t.Parallel()
 	for name, order := range map[string][]string{"origin first": {"a", "b"}, "signer first": {"b", "a"}} {
 		t.Run(name, func(t *testing.T) {

@@ -1,4 +1,4 @@
-// Package scenarios runs the shipped scenario files on labs of real processes.
+// Package scenarios runs the shipped scenario files on labs, of real processes or on virtual time.
 package scenarios
 
 import (
@@ -77,11 +77,18 @@ type labVariant struct {
 
 var signatureFormats = []string{"packed", "bgpsec", "mixed"}
 
+var mainScenarios = []string{"path-rollovers.json", "forgeries.json", "replay.json"}
+
+// needsRealProcesses selects the main scenarios with mixed formats, and a scenario that needs a re-sign to take time.
+func needsRealProcesses(path string, variant labVariant) bool {
+	return slices.Contains(mainScenarios, path) && variant.format == "mixed" || path == "revocation-during-resign.json"
+}
+
 // listVariants runs each scenario with push in both formats, and without push in a format that its name selects.
 // The main ones also run with mixed formats.
 func listVariants(path string) []labVariant {
 	variants := []labVariant{{"packed", true}, {"bgpsec", true}}
-	isMain := slices.Contains([]string{"path-rollovers.json", "forgeries.json", "replay.json"}, path)
+	isMain := slices.Contains(mainScenarios, path)
 	for index, format := range signatureFormats {
 		if isMain && format == "mixed" {
 			variants = append(variants, labVariant{format, true})
@@ -101,6 +108,9 @@ func runInBothFormats(t *testing.T, test func(t *testing.T, formatFlag string)) 
 }
 
 func checkScenario(t *testing.T, path string, variant labVariant) {
+	if !needsRealProcesses(path, variant) && labtest.RunOnVirtualTime(t) {
+		return
+	}
 	if _, warnings, err := scenario.Load(path); err != nil || len(warnings) > 0 {
 		t.Fatalf("error %v, warnings %q", err, warnings)
 	}

@@ -82,6 +82,9 @@ func TestRevokedKeyIsNeverCertifiedAgainAfterATakeover(t *testing.T) {
 }
 
 func TestStandbyWithAnOlderConfigurationGivesADecommissionedRouterNoKey(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	p := startCAPair(t)
 	expectedCount := p.first.getCacheStatus().KeyCount - 2
 	labtest.RunJSON(t, nil, "ca", "decommission-router", "r4", "--config", p.first.ResolvePath(p.first.node.ConfigFile))

@@ -43,6 +43,9 @@ func TestValidatorWithoutKeysRejectsWrongOriginsAndLeavesSignedRoutes(t *testing
 }
 
 func TestLongRestartTimeDoesNotKeepRevokedRoutesAtLegacyPeer(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
 	star := initStar(t, false)
 	for _, id := range []string{"router:b", "router:l"} {
 		star.editConfig(id, "restart_time = ", "restart_time = '1h' # ")
