@@ -150,7 +150,7 @@ func lacksKey(state model.RouteState) bool {
 
 // endsKeyWait reports whether a pending route has become usable. A view that brings its key and changes a ROA records the latter cause.
 func endsKeyWait(route *transition.Route) bool {
-	return route.PreviousState == model.RoutePending && route.State == model.RouteValid
+	return route.PreviousState == model.RoutePending && route.State == model.RouteValid && route.Usable
 }
 
 // findCause classifies the KindRoute record that applyRecord was last given.
