@@ -13,8 +13,8 @@ which drops their routes. The target is 120 s for 2,500 networks and 3,600 signi
 | Cover keys by the dates in their certificates | Survives a recovery, but trusts each member's clock and word. Not built. |
 | **Cover the keys that precede the entry in the ledger** | One entry of constant size. Chosen. |
 
-A recovery moves restored entries to later positions. Restored keys and orders are therefore compared by time, and a key that its router's
-emergency for this order precedes counts as a replacement, because a restored `key_certified` has only the second of its certificate.
+A recovery moves restored entries to later positions. Restored orders, and keys from before the order's epoch, are therefore compared by time.
+A key's time is that of its certificate. That has only whole seconds, so a key from the second of its router's emergency on counts as a replacement.
 
 A CA keeps no state about an order. It starts an emergency for each router that has an unrevoked covered key, under an ID made of the order's
 and the router's name. A late start, a restore and a takeover thus need no code of their own. All routers of a member start in one pass of its
@@ -76,4 +76,6 @@ A run at scale 0.3 failed under a load of 350 in its scheduled phase, before the
 
 - The audit first took orders from the lab's request log. A request can take effect without an answer, so it now reads them from the ledger.
 - It also gave an order's new keys the exemption of an emergency's, which labelled 365 and 405 prefixes that churn withdrew as lost by `emergency`. That now needs a staging that timed out.
+- After a recovery, keys were first compared by the time of their first ledger entry. But `key_published` is not restored: the repository derives it again, with the
+  current time. So an order missed each key that was newer than the backup, and reported its member as done (`order-covers-keys-that-the-backup-lacks.json`).
 - The simulator's first order found a false violation: a view that brings a missing key and changes a ROA records the latter as the cause (`order-meets-late-roa-change.json`).

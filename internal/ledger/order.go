@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
 )
 
 // Limits of a KindReplacementOrdered.
@@ -75,13 +76,29 @@ func (s *State) CoversKey(order *Order, key *Key) bool {
 		return false
 	case !order.Imported && key.Position < order.Request.Position:
 		return true
-	case !order.Imported && !key.Imported:
+	}
+	// A recovery moves restored entries, and the publication of each key that it has lost, to later positions and times.
+	issuedAt := key.getIssueTime()
+	if !order.Imported && !key.Imported && !issuedAt.Before(computeEpochStart(order.Request.Position)) {
 		return false
 	}
-	// A recovery has changed the positions, but not the order of one member's entries. A restored CertifiedAt is on its CA's clock.
+	// The emergency's request and the certificate are on the same CA's clock. The certificate has only whole seconds.
 	emergency, isRequested := s.GetEmergency(key.Member, order.FormatEmergencyID(key.Router))
-	isReplacement := isRequested && key.Position > emergency.Request.Position && key.Imported
-	return !key.CertifiedAt.IsZero() && !key.CertifiedAt.After(order.Request.At) && !isReplacement
+	isReplacement := isRequested && !issuedAt.Before(emergency.Request.At.Truncate(time.Second))
+	return !issuedAt.IsZero() && !issuedAt.After(order.Request.At) && !isReplacement
+}
+
+// getIssueTime returns the earlier of CertifiedAt and the time that the certificate implies, or zero if both are unknown.
+func (k *Key) getIssueTime() time.Time {
+	if k.ExpiresAt.IsZero() {
+		return k.CertifiedAt
+	}
+	return clock.SelectEarliestSet(k.CertifiedAt, k.ExpiresAt.Add(-model.RouterCertificateLifetime))
+}
+
+// computeEpochStart returns the time of the last recovery before position. It is in 1970 if there was none. See State.BeginEpoch.
+func computeEpochStart(position uint64) time.Time {
+	return time.UnixMilli(int64(position / positionsPerEpoch))
 }
 
 // ListOrderedKeys returns the keys of member that order covers and that were valid at its request.

@@ -20,7 +20,7 @@ func newOrderEntry(members ...uint32) Entry {
 func newPublishedEntry(member uint32, id byte, offset time.Duration) Entry {
 	return Entry{
 		Kind: KindKeyPublished, Member: member, ASN: member, Router: "r", SKI: model.SKI{id}, Time: orderTime.Add(offset),
-		ExpiresAt: orderTime.Add(1000 * time.Hour),
+		ExpiresAt: orderTime.Add(offset + model.RouterCertificateLifetime),
 	}
 }
 
@@ -59,8 +59,8 @@ func TestRestoredOrderCoversTheSameKeys(t *testing.T) {
 		entry.Kind = KindKeyCertified
 		return restore(entry)
 	}
-	request := Entry{Kind: KindEmergencyRequested, Member: 1, Router: "r", ID: "o-r", Time: orderTime}
-	// Key 3 replaces the others, and its certificate has an earlier second than the order.
+	request := Entry{Kind: KindEmergencyRequested, Member: 1, Router: "r", ID: "o-r", Time: orderTime.Add(-time.Second / 2)}
+	// Key 3 replaces the others. Its CA's clock is behind, so its certificate has an earlier second than the order.
 	memberEntries := []Entry{
 		certify(2, -time.Minute), restore(request), certify(3, -time.Second), newPublishedEntry(1, 2, 2*time.Hour),
 		newPublishedEntry(1, 3, 2*time.Hour), newPublishedEntry(1, 4, 2*time.Hour),
@@ -68,6 +68,30 @@ func TestRestoredOrderCoversTheSameKeys(t *testing.T) {
 	recovered := new(State).ApplyEntries(newPublishedEntry(1, 1, -time.Hour)).BeginEpoch(2)
 	assert.Equal(t, []byte{1, 2}, listPendingIDs(recovered.ApplyEntries(memberEntries...).ApplyEntries(restore(newOrderEntry()))))
 	assert.Equal(t, []byte{1, 2}, listPendingIDs(recovered.ApplyEntries(restore(newOrderEntry())).ApplyEntries(memberEntries...)))
+}
+
+// A recovery has lost the publication of the keys. A cache or their CA repeats it, and the ledger has no other entry for them.
+func TestOrderCoversAKeyThatIsPublishedAgainAfterARecovery(t *testing.T) {
+	republish := func(id byte, issueOffset time.Duration) Entry {
+		entry := newPublishedEntry(1, id, issueOffset)
+		entry.Time = orderTime.Add(10 * time.Minute)
+		return entry
+	}
+	beginEpoch := func(offset time.Duration) *State {
+		return new(State).BeginEpoch(uint64(orderTime.Add(offset).UnixMilli()))
+	}
+	restoredOrder := newOrderEntry()
+	restoredOrder.Imported, restoredOrder.OccurredAt, restoredOrder.Time = true, orderTime, orderTime.Add(5*time.Minute)
+	request := Entry{Kind: KindEmergencyRequested, Member: 1, Router: "r", ID: "o-r", Time: orderTime.Add(time.Second / 2)}
+	// Key 2 is the replacement, from the second of the order. Key 3 is later.
+	memberEntries := []Entry{republish(1, -time.Hour), republish(2, 0), republish(3, time.Minute), request}
+	for name, state := range map[string]*State{
+		"order restored first":     beginEpoch(time.Minute).ApplyEntries(restoredOrder).ApplyEntries(memberEntries...),
+		"keys restored first":      beginEpoch(time.Minute).ApplyEntries(memberEntries...).ApplyEntries(restoredOrder),
+		"order after the recovery": beginEpoch(-time.Minute).ApplyEntries(newOrderEntry()).ApplyEntries(memberEntries...),
+	} {
+		assert.Equal(t, []byte{1}, listPendingIDs(state), name)
+	}
 }
 
 func TestOnlyTheFederationOrdersAndOnlyOnce(t *testing.T) {

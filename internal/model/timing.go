@@ -2,6 +2,9 @@ package model
 
 import "time"
 
+// RouterCertificateLifetime runs from the issue of a router certificate to its expiry.
+const RouterCertificateLifetime = 90 * 24 * time.Hour
+
 // Cycle is the caches' refresh interval. Its methods are the timing rules that several roles share.
 type Cycle time.Duration
 

@@ -14,7 +14,7 @@ import (
 )
 
 // CertificateLifetime is how long views keep a record whose certificate's expiry is unknown.
-const CertificateLifetime = 90 * 24 * time.Hour
+const CertificateLifetime = model.RouterCertificateLifetime
 
 // Cause says why a key was revoked. A later version of a record can only have a higher one.
 type Cause uint8

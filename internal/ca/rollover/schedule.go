@@ -11,7 +11,7 @@ import (
 const (
 	day = 24 * time.Hour
 	// CertificateLifetime is the validity of a router certificate.
-	CertificateLifetime = 90 * day
+	CertificateLifetime = model.RouterCertificateLifetime
 	// expiryMargin is how long before its certificate expires a key rolls, even under a freeze.
 	expiryMargin = 7 * day
 	// standbyExpiryMargin is the remaining validity at which an unused standby is replaced.
