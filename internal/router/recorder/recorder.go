@@ -31,7 +31,7 @@ func (r *Recorder) Open(path string, sampleOneIn uint32, logger *slog.Logger, on
 	if err != nil {
 		return err
 	}
-	tail, unwritten, err := transition.OpenTail(path)
+	tail, unwritten, err := transition.OpenTail(file)
 	if err != nil {
 		logger.Warn("the transition log has no shared memory, so each update waits for its write", "error", err)
 	}

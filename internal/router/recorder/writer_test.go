@@ -92,7 +92,7 @@ func TestHeldChunksNeedNoFlushAndOutliveAHungWrite(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "log")
 	log := testutil.Must(transition.OpenLog(path))
 	startWriter := func(file io.WriteCloser) *logWriter {
-		tail, unwritten, err := transition.OpenTail(path)
+		tail, unwritten, err := transition.OpenTail(log)
 		require.NoError(t, err)
 		return startLogWriter(file, tail, unwritten, func(error) {})
 	}

@@ -92,11 +92,12 @@ func mapTail(path string, accessMode int, ownerID uint32) (_ *Tail, err error) {
 
 func (t *Tail) unmapFile() error { return errors.Join(unix.Munmap(t.mapping), t.file.Close()) }
 
-// OpenTail follows OpenLog. It also returns the chunks that an earlier process left unwritten. The tail
+// OpenTail takes the result of OpenLog. It also returns the chunks that an earlier process left unwritten. The tail
 // still holds those, and the caller must write them first.
-func OpenTail(logPath string) (tail *Tail, unwritten []byte, err error) {
+func OpenTail(log *os.File) (tail *Tail, unwritten []byte, err error) {
 	removeOrphanedTails()
-	if logPath, err = filepath.Abs(logPath); err != nil {
+	logPath, err := filepath.Abs(log.Name())
+	if err != nil {
 		return nil, nil, err
 	}
 	path, status, err := getTailPath(logPath)
@@ -109,7 +110,7 @@ func OpenTail(logPath string) (tail *Tail, unwritten []byte, err error) {
 	logSize := int64(status.Size)
 	layout := tail.layout
 	clear(layout.logPath[copy(layout.logPath[:], logPath):])
-	if unwritten = layout.takeSnapshot().getBytesFrom(logSize); len(unwritten) == 0 {
+	if unwritten = layout.takeSnapshot().findContinuation(log, logSize); len(unwritten) == 0 {
 		layout.end.Store(0)
 	}
 	tail.nextOffset = logSize + int64(len(unwritten))
@@ -176,7 +177,7 @@ type tailSnapshot struct {
 	data  []byte
 }
 
-// takeSnapshot may copy bytes that a running process overwrites, but only such as it has written to the log by then.
+// takeSnapshot omits the bytes that a running process releases meanwhile, because it may overwrite them.
 func (l *tailLayout) takeSnapshot() tailSnapshot {
 	end := l.end.Load()
 	start := l.start.Load()
@@ -185,15 +186,21 @@ func (l *tailLayout) takeSnapshot() tailSnapshot {
 	}
 	data := make([]byte, end-start)
 	copy(data[copy(data, l.ring[start%TailCapacity:]):], l.ring[:])
-	return tailSnapshot{start, data}
+	releasedCount := min(max(l.start.Load(), start), end) - start
+	return tailSnapshot{start + releasedCount, data[releasedCount:]}
 }
 
-// getBytesFrom returns nothing for a log that has lost written bytes, because the tail does not continue it.
-func (s tailSnapshot) getBytesFrom(logSize int64) []byte {
-	if logSize < s.start {
+// findContinuation returns the bytes that follow the first logSize of log. There are none if log has
+// lost written bytes, or if a process without the tail has appended others.
+func (s tailSnapshot) findContinuation(log io.ReaderAt, logSize int64) []byte {
+	if logSize < s.start || logSize >= s.start+int64(len(s.data)) {
 		return nil
 	}
-	return s.data[min(logSize-s.start, int64(len(s.data))):]
+	written := make([]byte, logSize-s.start)
+	if _, err := log.ReadAt(written, s.start); err != nil || !bytes.HasPrefix(s.data, written) {
+		return nil
+	}
+	return s.data[len(written):]
 }
 
 // NewLogSource returns the chunks that the log in file, or its tail, has at the time of the call.
@@ -215,5 +222,5 @@ func NewLogSource(file *os.File) (io.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return io.MultiReader(io.NewSectionReader(file, 0, info.Size()), bytes.NewReader(snapshot.getBytesFrom(info.Size()))), nil
+	return io.MultiReader(io.NewSectionReader(file, 0, info.Size()), bytes.NewReader(snapshot.findContinuation(file, info.Size()))), nil
 }

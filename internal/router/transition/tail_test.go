@@ -15,7 +15,7 @@ import (
 
 func createLog(t *testing.T) (*os.File, *Tail) {
 	file := testutil.Must(OpenLog(filepath.Join(t.TempDir(), "log")))
-	tail, unwritten, err := OpenTail(file.Name())
+	tail, unwritten, err := OpenTail(file)
 	require.NoError(t, err)
 	require.Empty(t, unwritten)
 	t.Cleanup(func() { _, _ = file.Close(), os.Remove(tail.file.Name()) })
@@ -50,7 +50,7 @@ func TestHeldChunksSurviveACrashAtAnyStep(t *testing.T) {
 				break
 			}
 			require.NoError(t, tail.unmapFile())
-			reopened, unwritten, err := OpenTail(file.Name())
+			reopened, unwritten, err := OpenTail(file)
 			require.NoError(t, err)
 			require.Equal(t, string(stream[writtenSize:heldSize]), string(unwritten))
 			recoveredCount += min(len(unwritten), 1)
@@ -62,16 +62,18 @@ func TestHeldChunksSurviveACrashAtAnyStep(t *testing.T) {
 	require.Greater(t, recoveredCount, 5)
 }
 
-func TestTailDoesNotContinueAShortenedLog(t *testing.T) {
+func TestTailDoesNotContinueAChangedLog(t *testing.T) {
 	file, tail := createLog(t)
 	require.True(t, tail.AppendChunks([]byte("abcd")))
 	tail.ReleaseBytes(testutil.Must(file.WriteString("ab")))
 	require.NoError(t, tail.Close())
 	require.Equal(t, "abcd", readSource(file))
 
+	testutil.Must(file.WriteString("x"))
+	require.Equal(t, "abx", readSource(file))
 	require.NoError(t, file.Truncate(1))
 	require.Equal(t, "a", readSource(file))
-	tail, unwritten, err := OpenTail(file.Name())
+	tail, unwritten, err := OpenTail(file)
 	require.NoError(t, err)
 	require.Empty(t, unwritten)
 	require.NoError(t, tail.Close())
