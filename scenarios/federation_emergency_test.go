@@ -99,7 +99,11 @@ func TestFederationEmergencyWithdrawsNoRouteOnTheWire(t *testing.T) {
 			for _, observer := range observers {
 				testutil.WaitUntil(t, labTimeout, "the observer has every route", func() bool { return observer.countReceived() == prefixCount })
 			}
-			oldKeys := r.listUnrevokedKeys()
+			var oldKeys []api.Key
+			testutil.WaitUntil(t, labTimeout, "the keys from before r4 became external are revoked", func() bool {
+				oldKeys = r.listUnrevokedKeys()
+				return !slices.ContainsFunc(oldKeys, func(key api.Key) bool { return key.State != api.KeyActive && key.State != api.KeyStandby })
+			})
 			restartCA, restartRouter := lab.crashNode("ca:64501"), lab.crashNode("router:r2")
 
 			order := r.startOrder("--deadline", "40s", "--reason", "flaw")
