@@ -21,13 +21,24 @@ func TestRouterSignsOnlyWithKeyInItsView(t *testing.T) {
 	upstream, signed, _ := h.startFabric()
 	newKey := newTestKey(t, routerASN)
 	h.lostKeys = []*testKey{newKey}
-	upstream.announceRoutes(0, 10, h.upstreamKey)
-	signed.waitForRoutes(10, h.key)
 	deliveredAt := time.Now()
 	h.deliverKey(newKey)
+	upstream.announceRoutes(0, 10, h.upstreamKey)
+	var skis []model.SKI
+	waitForValue(t, "routes at the peer", 10, func() int {
+		signed.mutex.Lock()
+		defer signed.mutex.Unlock()
+		skis = nil
+		for _, route := range signed.routes {
+			skis = append(skis, route.ski)
+		}
+		return len(skis)
+	})
 	// After the refresh timeout, which a busy machine can reach here, the router stops signing with the predecessor.
-	if ski := h.getStatus().SigningSKI; !ski.IsZero() || time.Since(deliveredAt) < model.Cycle(time.Minute).RefreshTimeout() {
-		require.Equal(t, h.key.ski, ski)
+	for _, ski := range append(skis, h.getStatus().SigningSKI) {
+		if !ski.IsZero() || time.Since(deliveredAt) < model.Cycle(time.Minute).RefreshTimeout() {
+			require.Equal(t, h.key.ski, ski)
+		}
 	}
 	h.publishKeys(h.upstreamKey, h.key, newKey)
 	signed.waitForRoutes(10, newKey)
