@@ -84,18 +84,37 @@ func (h *History) affectsBGP(f *fault) bool {
 	})
 }
 
+func (h *History) indexFault(f *fault) {
+	if h.faultsByNode == nil {
+		h.faultsByNode = map[string][]*fault{}
+	}
+	h.faults = append(h.faults, f)
+	for id := range f.includes {
+		h.faultsByNode[id] = append(h.faultsByNode[id], f)
+	}
+}
+
 // hasFault reports whether a fault for which matches is true was in effect at any time from start to end.
 func (h *History) hasFault(start, end time.Time, matches func(*fault) bool) bool {
+	return h.hasFaultAmong(h.faults, start, end, matches)
+}
+
+func (h *History) hasFaultAmong(faults []*fault, start, end time.Time, matches func(*fault) bool) bool {
+	if len(faults) == 0 {
+		return false
+	}
 	start, end = start.Add(-h.clockSkew), end.Add(h.clockSkew)
-	return slices.ContainsFunc(h.faults, func(f *fault) bool { return f.overlapsPeriod(start, end) && matches(f) })
+	return slices.ContainsFunc(faults, func(f *fault) bool { return f.overlapsPeriod(start, end) && matches(f) })
 }
 
 func (h *History) wasStopped(id string, start, end time.Time) bool {
-	return h.hasFault(start, end, func(f *fault) bool { return f.stopsNode(id) })
+	return h.hasFaultAmong(h.faultsByNode[id], start, end, func(f *fault) bool { return f.stopsNode(id) })
 }
 
+// wasCut searches only the faults that include a or b, because no other can cut their connection.
 func (h *History) wasCut(a, b, scope string, start, end time.Time) bool {
-	return h.hasFault(start, end, func(f *fault) bool { return f.cutsConnection(a, b, scope) })
+	cutsConnection := func(f *fault) bool { return f.cutsConnection(a, b, scope) }
+	return h.hasFaultAmong(h.faultsByNode[a], start, end, cutsConnection) || h.hasFaultAmong(h.faultsByNode[b], start, end, cutsConnection)
 }
 
 // ReachedQuorum reports whether the node id could reach one majority of replicas from start to end.
@@ -123,9 +142,7 @@ func (h *History) IsImpaired(router *inventory.Node, at time.Time) bool {
 	if len(reflectors) > 0 && !slices.ContainsFunc(reflectors, func(reflector *inventory.Node) bool { return !h.IsImpaired(reflector, at) }) {
 		return true
 	}
-	return slices.ContainsFunc(h.faults, func(f *fault) bool {
-		return f.overlapsPeriod(at, at) && f.includes[router.ID] && h.affectsBGP(f)
-	})
+	return slices.ContainsFunc(h.faultsByNode[router.ID], func(f *fault) bool { return f.overlapsPeriod(at, at) && h.affectsBGP(f) })
 }
 
 // hadBGPFault reports whether a fault kept router from one of its peers at any time from start to end.
@@ -155,9 +172,11 @@ func (h *History) iterateFaultSegments(yield func(Interval, *History) bool) {
 	bounds = slices.CompactFunc(bounds, time.Time.Equal)
 	for index := 1; index < len(bounds); index++ {
 		start, end := bounds[index-1], bounds[index]
-		segment := History{
-			Fabric: h.Fabric, requestIndex: h.requestIndex,
-			faults: slices.DeleteFunc(slices.Clone(h.faults), func(f *fault) bool { return f.Start.After(start) || f.End.Before(end) }),
+		segment := History{Fabric: h.Fabric, requestIndex: h.requestIndex}
+		for _, f := range h.faults {
+			if !f.Start.After(start) && !f.End.Before(end) {
+				segment.indexFault(f)
+			}
 		}
 		if !yield(Interval{start, end}, &segment) {
 			return

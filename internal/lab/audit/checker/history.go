@@ -45,8 +45,10 @@ type History struct {
 	rolloversByRouter  map[string][]*rollover
 	scheduledRollovers Intervals
 
-	faults    []*fault
-	forgeries map[netip.Prefix][]*fault
+	faults []*fault
+	// faultsByNode holds those that include each node ID.
+	faultsByNode map[string][]*fault
+	forgeries    map[netip.Prefix][]*fault
 	// cutOffPeriods holds when faults kept each signing router from a repository quorum, with the time to recover.
 	cutOffPeriods map[*inventory.Node]Intervals
 	// caOutages and manifestLifetimes are keyed by ASN.
@@ -109,7 +111,7 @@ func (h *History) addFault(f *fault) {
 		}
 	case faultCrash, faultPause, faultPartition, faultStaleness:
 		if !slices.ContainsFunc(h.faults, isSame) {
-			h.faults = append(h.faults, f)
+			h.indexFault(f)
 		}
 	}
 }
