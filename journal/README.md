@@ -15,7 +15,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [packed-fan-out](packed-fan-out.md) | Re-signs by set, from plans that sessions share | Dequeue: about 120 ns per route to 50 |
 | [packed-table](packed-table.md) | Prefetching per transaction, and a cache of attestations | Commit of a re-sign: 72 ns per route to 37 |
 | [single-updates](single-updates.md) | The committing goroutine signs and writes a small update | About a quarter less CPU time for each update |
-| [update-path](update-path.md) | The transition log's unwritten records are in shared memory | An update no longer waits for the log's writer |
+| [update-path](update-path.md) | The transition log's unwritten records are in shared memory; recent changes precede a table; kernel routes are written once | A quarter less CPU time for each update in a lab |
 | [output-queue](output-queue.md) | An egress queue without I/O; an export change sends only what differs | Denying one of 300 routes: 300 UPDATEs to one withdrawal |
 | [router-core](router-core.md) | Arrays per peer under one lock, and markers for flow control | 4 bytes per unsigned route; tables and lock since replaced |
 | [router-table](router-table.md) | Candidates per prefix, chunked transactions and released pages | 500 peers: pauses of 24 s to under 0.1 s, and 1,068 MB to about 250 |

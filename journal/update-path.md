@@ -55,10 +55,12 @@ The API's socket calls now cause most wake-ups of the monitor thread. Making the
 and 1.89, 1.67 and 1.81 without the change above (seeds 4201 to 4203, three labs at once). That is within the noise, for 70 more lines under every daemon's TLS.
 Holding updates back to batch them was not tried, because the idle delay must not grow.
 
+Unsigned ingest is still within half of BIRD's: 0.51, 0.44 and 0.46 CPU seconds against 1.41, 1.32 and 1.60, and 61 to 64 bytes per route against 160 (seeds 4301 to 4303).
+
 ## A killed router
 
-The routers behind a restarted one keep its old routes until it advertises. The prefixes that had changed meanwhile came last in its peers' tables, and so last in
-its own. Now a peer that sets the Restart State bit first gets up to 2,048 of the most recently changed prefixes. It numbers prefixes as it learns them and advertises
+The routers behind a restarted one keep its old routes until it advertises. The prefixes that had changed meanwhile kept their positions in the table, which in
+the benchmark are the last. Now a peer that sets the Restart State bit first gets up to 2,048 of the most recently changed prefixes. It numbers prefixes as it learns them and advertises
 in that order, so it needs no list of its own, and nothing changes on the wire.
 
 `bench storm --kill-router` on an idle 32-core machine without IFMA, seeds 7101 to 7103. 097a7f5 has the ring too, and other work since v0.3.0. Every audit passed.
