@@ -45,3 +45,10 @@ The scenario with a partition failed three runs of three without it.
 With BFD at its defaults on four routers, and the host of one with routes under the key failing just before the request, nine rollovers revoked the key after 0.8 to 1.8 s
 (`knownissues/scripts/failed-host-delays-rollover-despite-bfd`, same load). Without BFD the first was still in its drain after 45 s. `bench failures` has no BFD,
 because a lab's routers share one address and its proxies carry only TCP.
+
+## Starved labs
+
+The 60-router run of [the gates' entry](island-gates.md), on two shared cores but with the default timers, passed its audit without any exempted transition (one run).
+
+`bench failures --seed 70917 --duration 3m` with its 330 processes on two shared cores, at a load of 250 to 600, failed twice, with 10,365 and 51,796 violations of P2 and none of another promise.
+The one that was traced is a fault's own UPDATE, which took 15.4 s to the next router; the audit matches a change with its cause for 14.8 s. The others were not traced, so these runs neither show nor exclude a loss.

@@ -79,13 +79,9 @@ and TLS handshakes 7%. So only tests of 5 s or more were moved, and only those t
 The files other than `revocation-during-resign` wait 2,600 s in all their variants, and take about 630 CPU seconds instead.
 `path-rollovers`, `forgeries` and `replay` also keep their variant with mixed formats on real processes.
 
-Three tests that pass on real processes saw routers without routes on virtual time. They were not traced, and stay on real processes:
-
-| Test | Observation |
-|---|---|
-| `TestRouterThatRestartsWithoutCachesGetsItsFirstViewThroughTheRelay` | `b` is killed twice within 0.5 s, and `c` has no route |
-| `TestRestartedRouterIgnoresViewReadBeforeItsStart` | `b` renegotiates BGPsec twice within 0.1 s, and `c` and `l` have no route |
-| `TestChainOfCutOffRoutersKeepsRoutesAndRejectsForgeries`, packed | In one of two interleavings, `e` has only invalid routes under a fresh view |
+Three tests that pass on real processes saw routers without routes on virtual time. Two were a fault of the virtual lab: each process had a boot ID of its own, so every restart
+was a reboot, after which peers rightly drop the retained routes. With one boot ID both passed three seeds. In the third, `TestChainOfCutOffRoutersKeepsRoutesAndRejectsForgeries`,
+a router once had only invalid routes under a fresh view. That was not traced, and 35 seeds on a later commit passed. All three stay on real processes.
 
 The tests with a mock standard peer get no routes on virtual time, even if the mock dials through `host`; the cause is not known.
 

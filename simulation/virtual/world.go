@@ -64,7 +64,9 @@ func collectGarbage() {
 
 // Machine has a wall clock, a disk and a power switch.
 type Machine struct {
-	Name string
+	// BootName and the number of boots form the boot ID.
+	BootName string
+	Name     string
 	// WallClockOffset is added to the wall clock of the machine's processes. It may change at any time.
 	WallClockOffset time.Duration
 	// Log is the standard error of the machine's processes.
@@ -80,7 +82,9 @@ type Machine struct {
 // NewMachine returns a running machine. A power loss affects the files in dataDirectory. Its processes
 // may also lock the files in keyDirectory. Both may be empty.
 func (w *World) NewMachine(name, dataDirectory, keyDirectory string) *Machine {
-	return &Machine{Name: name, Log: os.Stderr, world: w, disk: &disk{directory: dataDirectory, keyDirectory: keyDirectory}}
+	return &Machine{
+		Name: name, BootName: name, Log: os.Stderr, world: w, disk: &disk{directory: dataDirectory, keyDirectory: keyDirectory},
+	}
 }
 
 // PowerOff ends the processes without a word to their peers, and discards every write that was not flushed.
@@ -123,7 +127,7 @@ func (w *World) ReadBootClock() time.Duration { return initialUptime + time.Sinc
 // ReadBootID implements host.Host.
 func (*World) ReadBootID() ([]byte, error) {
 	machine := getCaller().machine
-	return fmt.Appendf(nil, "%s boot %d\n", machine.Name, machine.bootCount), nil
+	return fmt.Appendf(nil, "%s boot %d\n", machine.BootName, machine.bootCount), nil
 }
 
 // SyncFile implements host.Host. It takes time, so that a process can die between two writes.
