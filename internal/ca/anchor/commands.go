@@ -78,6 +78,10 @@ func (t *TrustAnchor) SubmitRequests(ctx context.Context) error {
 	}
 	log := t.connection.log
 	queued, _ := t.directory.readOutbox(t.GetCertificate()) // The daemon raises an alarm for an invalid file.
+	// Another process may have committed a request, and removed it from the outbox, since the last read.
+	if _, err := log.Synchronize(ctx); err != nil {
+		return err
+	}
 	commit := func(ctx context.Context, decide decideFunc) (federation.State, error) {
 		return commitToLog(ctx, log, decide)
 	}

@@ -89,9 +89,11 @@ func (f *Federation) waitForCommit(ctx context.Context, asn uint32) (anchor.Proj
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	for {
+		wasConnected := f.connectError == nil
 		f.submitRequests(ctx)
+		isViewOutdated := wasConnected && f.connectError != nil
 		known, err := f.anchor.ProjectState()
-		if err != nil || f.IsFounding() || known.IsCommitted(asn) {
+		if err != nil || f.IsFounding() || known.IsCommitted(asn) && !isViewOutdated {
 			return known, err
 		}
 		cause := f.connectError
