@@ -27,6 +27,7 @@ func newBenchCustomersCommand() *cobra.Command {
 	addFormatFlags(command, &options.FormatOptions, "packed or bgpsec")
 	command.Flags().IntVar(&options.RouteCount, "prefixes", 950_000, "number of prefixes")
 	command.Flags().IntVar(&options.CustomerCount, "customers", 300, "number of signed customers")
+	command.Flags().BoolVar(&options.IsMerged, "merged", false, mergedFlagUsage)
 	return command
 }
 

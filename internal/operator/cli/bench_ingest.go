@@ -9,6 +9,8 @@ import (
 	"pathseal.example/pathseal/internal/lab/bench/routerbench"
 )
 
+const mergedFlagUsage = "give the aged packed table one attestation per set, path and hop"
+
 func newBenchIngestCommand() *cobra.Command {
 	var options routerbench.IngestOptions
 	command := &cobra.Command{
@@ -28,6 +30,7 @@ func newBenchIngestCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.RouteCount, "prefixes", 950_000, "number of routes")
 	flags.StringVar(&options.Only, "only", "", "run only the `WORKLOAD` signed, aged or unsigned")
+	flags.BoolVar(&options.IsMerged, "merged", false, mergedFlagUsage)
 	flags.BoolVar(&options.ROAs, "roas", false, "validate origins against a ROA for every prefix")
 	flags.StringVar(&options.BIRDPath, "bird", "", "also give the unsigned workload to the BIRD 2 executable at `PATH`")
 	return command

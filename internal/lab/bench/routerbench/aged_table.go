@@ -115,25 +115,25 @@ func (w *workload) encodePacked(ctx context.Context, maxSetSize int) error {
 }
 
 // generatePackedChunk announces the unchanged members of each set together, and each changed one with its own attestations.
+// With IsMerged, it announces the members on each path together.
 func (w *workload) generatePackedChunk(sets []*prefixSet) (chunk []byte) {
 	template, _ := packed.AppendTemplate(nil, encoding, &bgp.Attributes{}, netip.MustParseAddr(nextHop), bgp.IPv4)
 	pathKeys := map[*bgpsec.Hop]int{}
 	var encoder packed.Encoder
 	for _, set := range sets {
-		var all, unchanged packed.Bitmap
+		var all packed.Bitmap
+		var byVariant [1 + ageing.VariantCount]packed.Bitmap
 		var groups []packed.Bitmap
 		for position, index := range set.routeIndexes {
 			all.Add(uint8(position))
-			if w.aged.variants[index] == 0 {
-				unchanged.Add(uint8(position))
+			if variant := w.aged.variants[index]; variant == 0 || w.options.IsMerged {
+				byVariant[variant].Add(uint8(position))
 			} else {
 				groups = append(groups, packed.Bitmap{})
 				groups[len(groups)-1].Add(uint8(position))
 			}
 		}
-		if unchanged.Count() > 0 {
-			groups = slices.Insert(groups, 0, unchanged)
-		}
+		groups = slices.DeleteFunc(slices.Concat(byVariant[:], groups), func(members packed.Bitmap) bool { return members.Count() == 0 })
 		var origins [1 + ageing.VariantCount]packed.Attestation
 		for _, members := range groups {
 			last := set.routeIndexes[members.GetLimit()-1]

@@ -22,6 +22,8 @@ type CustomersOptions struct {
 	Seed          uint64 `json:"seed"`
 	RouteCount    int    `json:"prefix_count"`
 	CustomerCount int    `json:"customer_count"`
+	// IsMerged is as in IngestOptions.
+	IsMerged bool `json:"merged,omitempty"`
 }
 
 // CustomersResult holds the measurements of RunCustomers.
@@ -57,7 +59,7 @@ func RunCustomers(ctx context.Context, options CustomersOptions, reporter *progr
 	}
 	step := reporter.Start("Loading and re-signing (routes generated, sent and checked)", (3+2*options.CustomerCount)*options.RouteCount)
 	defer step.Abort()
-	table := IngestOptions{FormatOptions: options.FormatOptions, Seed: options.Seed, RouteCount: options.RouteCount}
+	table := IngestOptions{FormatOptions: options.FormatOptions, Seed: options.Seed, RouteCount: options.RouteCount, IsMerged: options.IsMerged}
 	w, err := generateWorkload(ctx, table, selectKind(options.FormatOptions, kindAgedBGPsec), step)
 	if err != nil {
 		return nil, err

@@ -23,6 +23,15 @@ func TestPackedRolloverSendsCustomersFewerBytes(t *testing.T) {
 	require.Less(t, 2*measureOutput("packed"), measureOutput("bgpsec"))
 }
 
+func TestMergedTableSendsCustomersFewerBytes(t *testing.T) {
+	measureOutput := func(mergedFlag string) int {
+		var result CustomersResult
+		labtest.RunJSON(t, &result, "bench", "customers", "--prefixes", "100000", "--customers", "1", "--seed", "1", mergedFlag)
+		return result.Load.OutputBytes
+	}
+	require.Less(t, 3*measureOutput("--merged=true"), 2*measureOutput("--merged=false"))
+}
+
 func TestCheckRejectsWrongPackedOutput(t *testing.T) {
 	w, err := generateWorkload(t.Context(), IngestOptions{Seed: 1, RouteCount: 1}, kindAgedPacked, (*progress.Reporter)(nil).Start("", 0))
 	require.NoError(t, err)

@@ -28,6 +28,8 @@ type IngestOptions struct {
 	RouteCount int
 	// Only is "signed", "aged" or "unsigned" to run one table, or empty to run all.
 	Only string
+	// IsMerged gives the aged packed table one attestation per set, path and hop, as cumulative attestations leave it.
+	IsMerged bool
 	// ROAs makes the router validate each origin against a ROA for its prefix.
 	ROAs bool
 	// BIRDPath is a BIRD 2 executable that also gets the unsigned workload.
