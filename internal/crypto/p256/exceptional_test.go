@@ -166,14 +166,18 @@ func TestRandomSignaturesAreNotExceptional(t *testing.T) {
 	})
 }
 
-// No known scalar is exceptional for the compact layout, so the table is altered.
+// No known scalar is exceptional for the compact layout, so the table is altered. With u2 = 1, the first two windows have equal digits.
 func TestEqualPointsInCompactTable(t *testing.T) {
 	runWithFixtures(t, func(t *testing.T, f *batchFixture) {
-		item := newKeyPair(generateScalar(newRandom(3))).signItems(f.engine, newRandom(3), 1)[0]
+		item := constructItem(generateScalar(newRandom(3)), big.NewInt(1), generateScalar(newRandom(4)))
 		fillSlice(item.Key.cached.getTable(f.engine).entries, &generatorPoint)
-		for _, batch := range [][2]int{{1, 0}, {9, 8}, {64, 37}} {
-			if !f.verifyInBatch(item, batch[0], batch[1]) {
-				t.Errorf("item %d of %d was rejected", batch[1], batch[0])
+		// The neighbors' table decides whether the item's windows are summed side by side.
+		for _, neighborTier := range []int{fixtureTier, compactTier} {
+			pinTier(f.engine, &f.neighbors[0].Key.cached, neighborTier)
+			for _, batch := range [][2]int{{1, 0}, {2, 0}, {2, 1}, {9, 8}, {64, 37}} {
+				if !f.verifyInBatch(item, batch[0], batch[1]) {
+					t.Errorf("neighbors of tier %d: item %d of %d was rejected", neighborTier, batch[1], batch[0])
+				}
 			}
 		}
 	})

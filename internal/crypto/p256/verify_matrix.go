@@ -3,6 +3,7 @@ package p256
 import (
 	"crypto/ecdh"
 	"crypto/sha256"
+	"math/bits"
 	"sync"
 )
 
@@ -97,37 +98,71 @@ func (w *workspace[E]) extendRows(rowCount, length int) {
 }
 
 // multiplyCompact sets products[i] = scalars[i] * Q for jobs with compact
-// tables, by Horner's rule over the passes. It returns false if it recorded
-// exceptional lanes.
+// tables. It returns false if it recorded exceptional lanes. If one element has
+// a lane for every window of every job, the windows are summed side by side.
 func (w *workspace[E]) multiplyCompact(products []entry, jobs []verifyJob, scalars []words) bool {
+	windowCount := tiers[compactTier].countWindows()
+	if len(jobs)*windowCount > w.laneCount {
+		return w.sumPasses(products, jobs, scalars, 1)
+	}
+	parts := w.entries.allocate(len(jobs) * windowCount)
+	if !w.sumPasses(parts, jobs, scalars, windowCount) {
+		panic("p256: a sum within one window, whose multipliers are small, is exceptional")
+	}
+	defer w.elements.releaseTo(w.elements.used)
+	references := w.references.allocate(w.laneCount)
+	sum := w.convertToXYZZ(w.elements.allocate(1), w.elements.allocate(1))
+	for window := range windowCount {
+		for lane := range references {
+			references[lane] = makeReference(&parts[min(lane, len(jobs)-1)*windowCount+window])
+		}
+		w.addReferenced(&sum, references, window == 0)
+	}
+	return w.normalizePoints(products, &sum)
+}
+
+// sumPasses applies Horner's rule over the passes of compact tables. Each job has
+// partCount lanes, a power of two, and as many sums, among which its windows are
+// divided. It returns false if it recorded exceptional lanes.
+func (w *workspace[E]) sumPasses(sums []entry, jobs []verifyJob, scalars []words, partCount int) bool {
 	defer w.elements.releaseTo(w.elements.used)
 	layout := tiers[compactTier].tableLayout
-	width := w.countElements(len(jobs))
-	laneScalars := fillSlice(w.values.allocate(width*w.laneCount), &scalars[len(jobs)-1])
-	copy(laneScalars, scalars[:len(jobs)])
+	width := w.countElements(len(sums))
+	laneScalars := w.values.allocate(width * w.laneCount)
+	partShift := bits.TrailingZeros(uint(partCount))
+	for lane := range laneScalars {
+		laneScalars[lane] = scalars[min(lane>>partShift, len(jobs)-1)]
+	}
 	digits := w.computeDigits(laneScalars, layout)
 	references := w.references.allocate(len(laneScalars))
 	sum := w.convertToXYZZ(w.elements.allocate(width), w.elements.allocate(width))
-	x, y := w.elements.allocate(width), w.elements.allocate(width)
 	for pass := layout.passCount - 1; ; pass-- {
-		for window := range layout.countWindows() {
+		for firstWindow := 0; firstWindow < layout.countWindows(); firstWindow += partCount {
 			for lane := range references {
+				window := firstWindow + lane&(partCount-1)
 				digit := digits[(window*layout.passCount+pass)*len(references)+lane]
-				entries := getLaneJob(jobs, lane).table.getWindow(window)
+				entries := getLaneJob(jobs, lane>>partShift).table.getWindow(window)
 				references[lane] = makeReference(&entries[getEntryIndex(digit, entries)]) + digit&1
 			}
-			if pass == layout.passCount-1 && window == 0 {
-				w.gather(sum.x, sum.y, references)
-				continue
-			}
-			w.gather(x, y, references)
-			w.addMixed(&sum, x, y)
+			w.addReferenced(&sum, references, pass == layout.passCount-1 && firstWindow == 0)
 		}
 		if pass == 0 {
-			return w.normalizePoints(products, &sum)
+			return w.normalizePoints(sums, &sum)
 		}
 		for range layout.windowBits {
 			w.doublePoints(&sum)
 		}
 	}
+}
+
+// addReferenced adds one referenced point per lane to sum. If isFirst, sum is fresh from convertToXYZZ and takes the points.
+func (w *workspace[E]) addReferenced(sum *xyzzPoints[E], references []reference, isFirst bool) {
+	if isFirst {
+		w.gather(sum.x, sum.y, references)
+		return
+	}
+	defer w.elements.releaseTo(w.elements.used)
+	x, y := w.elements.allocate(len(sum.x)), w.elements.allocate(len(sum.x))
+	w.gather(x, y, references)
+	w.addMixed(sum, x, y)
 }
