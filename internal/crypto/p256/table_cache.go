@@ -31,6 +31,8 @@ const (
 	// calls of trimTables or since the last.
 	minBusyCount      = 1 << 15
 	idleBudgetDivisor = 4
+	// maxIdleKeyTier is the widest table of a key while that limit applies. A wider one would save under 1% of a core.
+	maxIdleKeyTier = 3
 	// retentionMargin is how many times below minUseCount a use count must be for trimTables to drop the table.
 	// It prevents thrashing.
 	retentionMargin = 4
@@ -147,6 +149,11 @@ func (c *tableCache) reserveTier(p *cachedPoint) (tier int, ok bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	useCount := c.decayUseCount(p)
+	if maxTier := c.getMaxTier(p); maxTier < tierCount-1 {
+		// Otherwise the next burst would start by building the tables that slow use has justified.
+		useCount = min(useCount, tiers[maxTier+1].minUseCount/2)
+		p.useCount.Store(useCount)
+	}
 	p.nextReview.Store(useCount + min(useCount/4+tiers[compactTier+1].minUseCount, maxReviewInterval))
 	if p.building {
 		return 0, false
@@ -157,7 +164,7 @@ func (c *tableCache) reserveTier(p *cachedPoint) (tier int, ok bool) {
 		currentTier = t.tier
 		currentBytes = t.countBytes()
 	}
-	for tier = tierCount - 1; tier > currentTier; tier-- {
+	for tier = c.getMaxTier(p); tier > currentTier; tier-- {
 		size := tiers[tier].countBytes()
 		if useCount < tiers[tier].minUseCount || size > c.budgetBytes/4 {
 			continue
@@ -264,15 +271,27 @@ func (c *tableCache) setBudget(budgetBytes int) {
 	}
 }
 
+func (c *tableCache) isIdle() bool {
+	return c.wasIdle && c.verificationCount.Load()-c.lastTrimCount < minBusyCount
+}
+
+// getMaxTier returns the widest table of p that the current rate of verifications justifies.
+func (c *tableCache) getMaxTier(p *cachedPoint) int {
+	if c.isIdle() && p != &c.generator {
+		return maxIdleKeyTier
+	}
+	return tierCount - 1
+}
+
 // getLimitBytes returns the part of the budget that the current rate of verifications justifies.
 func (c *tableCache) getLimitBytes() int {
-	if c.wasIdle && c.verificationCount.Load()-c.lastTrimCount < minBusyCount {
+	if c.isIdle() {
 		return c.budgetBytes / idleBudgetDivisor
 	}
 	return c.budgetBytes
 }
 
-// trimTables halves all use counts until the tables that they justify fit getLimitBytes.
+// trimTables drops the tables above getMaxTier, and halves all use counts until the tables that they justify fit getLimitBytes.
 // A point whose table is dropped builds a smaller one at its next use.
 func (c *tableCache) trimTables() {
 	c.mutex.Lock()
@@ -280,6 +299,12 @@ func (c *tableCache) trimTables() {
 	count := c.verificationCount.Load()
 	c.wasIdle = count-c.lastTrimCount < minBusyCount
 	c.lastTrimCount = count
+	for _, owner := range slices.Clone(c.owners) {
+		if owner.wideTable.Load().tier > c.getMaxTier(owner) {
+			c.dropTable(owner)
+			owner.useCount.Store(min(c.decayUseCount(owner), tiers[maxIdleKeyTier].minUseCount))
+		}
+	}
 	for c.usedBytes > c.getLimitBytes() && len(c.owners) > 0 {
 		c.trimEpochs++
 		for _, owner := range slices.Clone(c.owners) {

@@ -104,6 +104,9 @@ func TestTablesShrinkAfterABurstWithoutThrashing(t *testing.T) {
 			t.Fatalf("%d bytes in use at a low rate, expected at most the idle share of the budget", cache.getUsedBytes())
 		}
 	}
+	if tier := points[0].getTable(builder).tier; tier > maxIdleKeyTier {
+		t.Errorf("tier of the most used key at a low rate = %d, expected at most %d", tier, maxIdleKeyTier)
+	}
 	if buildCount > 2*len(points) || points[0].wideTable.Load() == nil {
 		t.Errorf("%d builds for %d keys at a steady rate, or the most used key has no table", buildCount, len(points))
 	}

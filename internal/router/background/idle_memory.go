@@ -3,6 +3,7 @@ package background
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -62,6 +63,7 @@ func ReleaseIdleMemory(ctx context.Context) error {
 		}
 		p256.TrimTables()
 		if os.Getenv("GOGC") == "" && monitor.addSample(readHeapSample()) {
+			runtime.GC() // The content of a sync.Pool survives one collection.
 			debug.FreeOSMemory()
 			monitor = heapMonitor{minResidentBytes: readHeapSample().residentBytes}
 		}

@@ -2,6 +2,7 @@ package rib
 
 import (
 	"math/bits"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,6 +19,8 @@ const (
 type page struct {
 	// blockWords is zero for a page without blocks.
 	blockWords, usedWords, liveWords uint16
+	// hasResidentTail means that an earlier use of the page may have left memory beyond usedWords.
+	hasResidentTail bool
 	// isEvacuating means that the page gets no new blocks, because compaction is emptying it.
 	isEvacuating bool
 	// firstFree starts the list of released blocks, each of which holds the offset of the next.
@@ -38,6 +41,8 @@ type arena struct {
 	// residentPages and releasedPages have no blocks. The former still take memory.
 	residentPages, releasedPages []uint32
 	liveWords                    int
+	// isSparse means that many pages are mostly unused, because blocks have many sizes. Huge pages would waste memory.
+	isSparse bool
 }
 
 // roundWordCount rounds up to one of eight sizes per power of two, so that few pages are partly used.
@@ -105,7 +110,8 @@ func (a *arena) isBlock(offset uint32, wordCount int) bool {
 
 func (a *arena) addPage(blockWords int) {
 	var number uint32
-	if last := len(a.residentPages) - 1; last >= 0 {
+	isResident := len(a.residentPages) > 0
+	if last := len(a.residentPages) - 1; isResident {
 		number = a.residentPages[last]
 		a.residentPages = a.residentPages[:last]
 	} else if last := len(a.releasedPages) - 1; last >= 0 {
@@ -115,13 +121,17 @@ func (a *arena) addPage(blockWords int) {
 		number = uint32(max(len(a.pages), 1))
 		a.pages = append(a.pages, make([]page, int(number)+1-len(a.pages))...)
 		if len(a.pages)*pageWords > len(a.items) {
-			a.growDense(max(2*len(a.items), 4*pageWords))
+			grow := a.growDense
+			if a.isSparse {
+				grow = a.grow
+			}
+			grow(max(2*len(a.items), 4*pageWords))
 		}
 	}
 	for blockWords >= len(a.partialPages) {
 		a.partialPages = append(a.partialPages, nil)
 	}
-	a.pages[number] = page{blockWords: uint16(blockWords)}
+	a.pages[number] = page{blockWords: uint16(blockWords), hasResidentTail: isResident}
 	a.addPartial(number)
 }
 
@@ -158,10 +168,31 @@ func (a *arena) releasePages(limit int) {
 	}
 	for _, number := range a.residentPages[start:] {
 		// A refusal leaves the page resident and usable.
-		_ = unix.Madvise(a.mapping[int(number)*pageWords*wordSize:][:pageWords*wordSize], unix.MADV_DONTNEED)
+		_ = unix.Madvise(a.getPageBytes(number), unix.MADV_DONTNEED)
 	}
 	a.releasedPages = append(a.releasedPages, a.residentPages[start:]...)
 	a.residentPages = a.residentPages[:start]
+}
+
+// releaseTails returns the unused ends of up to limit partial pages to the operating system, and returns their number.
+func (a *arena) releaseTails(limit int) (count int) {
+	systemPageSize := os.Getpagesize()
+	for _, partial := range a.partialPages {
+		for _, number := range partial {
+			if page := &a.pages[number]; page.hasResidentTail && count < limit {
+				start := (int(page.usedWords)*wordSize + systemPageSize - 1) &^ (systemPageSize - 1)
+				// A refusal leaves the tail resident and usable.
+				_ = unix.Madvise(a.getPageBytes(number)[start:], unix.MADV_DONTNEED)
+				page.hasResidentTail = false
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func (a *arena) getPageBytes(number uint32) []byte {
+	return a.mapping[int(number)*pageWords*wordSize:][:pageWords*wordSize]
 }
 
 // countSurplusPages returns how many pages a perfect compaction would empty.

@@ -67,6 +67,7 @@ func (t *Table) releaseMemory() {
 				scope = WholeTable()
 			case tx.startPackedEvacuation():
 				evacuatesPacked = true
+			case tx.sets.words.releaseTails(maxReleasedPageCount) > 0:
 			default:
 				t.maintenanceTimer = nil
 				isFinished = true

@@ -107,3 +107,25 @@ func TestMemoryIsReleasedAfterPackedRoutesAreWithdrawn(t *testing.T) {
 		require.Equal(t, tx.GetGroupSet(group), tx.FindSet(&hash))
 	}
 }
+
+func TestReusedPagesOfSetsKeepOnlyTheirBlocksResident(t *testing.T) {
+	const sizeCount = 40
+	table, tx, _ := newTestTable(t)
+	words := &tx.sets.words
+	var offsets []uint32
+	for range sizeCount {
+		offsets = append(offsets, words.allocate(pageWords))
+		clear(words.items[offsets[len(offsets)-1]:][:pageWords])
+	}
+	for _, offset := range offsets {
+		words.release(offset)
+	}
+	for index := range offsets {
+		offsets[index] = words.allocate(index + 1)
+		words.items[int(offsets[index])+index] = 1
+	}
+	require.LessOrEqual(t, countResidentBytes(t, table), sizeCount*os.Getpagesize())
+	for index, offset := range offsets {
+		require.EqualValues(t, 1, words.items[int(offset)+index])
+	}
+}

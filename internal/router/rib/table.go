@@ -108,6 +108,7 @@ func NewTable() *Table {
 	table := &Table{}
 	table.tx.prefixes = newPrefixIndex()
 	table.tx.sources = []*Source{nil}
+	table.tx.sets.words.isSparse = true
 	table.tx.resize(initialCapacity)
 	return table
 }
