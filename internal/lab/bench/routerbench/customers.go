@@ -59,7 +59,8 @@ func RunCustomers(ctx context.Context, options CustomersOptions, reporter *progr
 	}
 	step := reporter.Start("Loading and re-signing (routes generated, sent and checked)", (3+2*options.CustomerCount)*options.RouteCount)
 	defer step.Abort()
-	table := IngestOptions{FormatOptions: options.FormatOptions, Seed: options.Seed, RouteCount: options.RouteCount, IsMerged: options.IsMerged}
+	table := IngestOptions{FormatOptions: options.FormatOptions, Seed: options.Seed, RouteCount: options.RouteCount}
+	table.IsMerged = options.IsMerged
 	w, err := generateWorkload(ctx, table, selectKind(options.FormatOptions, kindAgedBGPsec), step)
 	if err != nil {
 		return nil, err
