@@ -65,7 +65,7 @@ func (s *State) AppendEntries(writer Writer, now time.Time, entries ...Entry) (n
 	for index, entry := range entries {
 		refusals[index] = edited.appendEntry(writer, now, &entry)
 	}
-	return &edited.State, refusals
+	return edited.finishState(), refusals
 }
 
 func (e *editor) appendEntry(writer Writer, now time.Time, entry *Entry) *Refusal {

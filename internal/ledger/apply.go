@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 	"time"
-	"unique"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
@@ -17,10 +16,23 @@ const positionsPerEpoch = 1000
 // editor is a State under construction.
 type editor struct {
 	State
-	token *editToken
+	token     *editToken
+	keyPacker packer
+	// pendingRetirements are not in State.retired yet; see mergeRetirements.
+	pendingRetirements []retirement
+	// editedActivations holds the routers whose activations the editor has copied.
+	editedActivations map[memberName]bool
 }
 
-func (s *State) newEditor() *editor { return &editor{*s, new(editToken)} }
+func (s *State) newEditor() *editor {
+	return &editor{State: *s, token: new(editToken), editedActivations: map[memberName]bool{}}
+}
+
+// finishState returns the edited state.
+func (e *editor) finishState() *State {
+	e.mergeRetirements()
+	return new(e.State)
+}
 
 // ApplyEntries returns the state after entries, which the repository has admitted, so it checks nothing.
 // An entry without a position gets the next one, and one that s already covers is skipped.
@@ -31,7 +43,7 @@ func (s *State) ApplyEntries(entries ...Entry) *State {
 			next.applyEntry(&entry)
 		}
 	}
-	return &next.State
+	return next.finishState()
 }
 
 // BeginEpoch returns a state whose next position exceeds that of any entry which a recovery has lost.
@@ -43,16 +55,17 @@ func (s *State) BeginEpoch(epoch uint64) *State {
 
 func (e *editor) applyEntry(entry *Entry) {
 	entry.Position = cmp.Or(entry.Position, e.position+1)
-	e.position = entry.Position
-	// Most texts repeat in many entries.
-	for _, text := range []*string{(*string)(&entry.Kind), (*string)(&entry.Cause), &entry.Writer, &entry.Actor, &entry.Router} {
-		*text = unique.Make(*text).Value()
-	}
 	for _, instant := range []*time.Time{&entry.ExpiresAt, &entry.SuspectedAt, &entry.IssuedUntil} {
 		*instant = clock.NormalizeTime(*instant)
 	}
 	entry.OccurredAt = entry.OccurredAt.UTC() // The log keeps its year for findStatedTime.
 	e.log.appendEntry(e.token, entry)
+	e.foldEntry(entry)
+}
+
+// foldEntry derives what follows from an entry of the log. It may modify entry.
+func (e *editor) foldEntry(entry *Entry) {
+	e.position = entry.Position
 	entry.OccurredAt = clock.NormalizeTime(entry.OccurredAt)
 	if entry.ID != "" {
 		e.requests.setValue(e.token, requestID{memberName{entry.Member, entry.ID}, entry.Kind}, entry.Position)
@@ -82,17 +95,6 @@ func (e *editor) applyEntry(entry *Entry) {
 		e.applyMemberEntry(&member, entry)
 	}
 	e.members.setValue(e.token, member.ASN, member)
-}
-
-func (e *editor) storeKey(key Key) {
-	holders := slices.Clone(e.keys.getValue(key.SKI))
-	if index := slices.IndexFunc(holders, func(holder Key) bool { return holder.Member == key.Member }); index >= 0 {
-		holders[index] = key
-	} else {
-		holders = append(holders, key)
-		e.memberKeys.setValue(e.token, key.Member, &keyNode{key.SKI, e.memberKeys.getValue(key.Member)})
-	}
-	e.keys.setValue(e.token, key.SKI, holders)
 }
 
 // loadKey returns the key that entry names, with the fields that entry is the first to state.
@@ -151,8 +153,10 @@ func (e *editor) insertActivation(router *Router, key *Key) {
 	} else {
 		router.ActiveSKI = key.SKI
 	}
-	inserted := []activation{{key.SKI, key.ActivatedAt, e.position}}
-	router.activations = slices.Concat(router.activations[:index], inserted, router.activations[index:])
+	if name := (memberName{router.Member, router.Name}); !e.editedActivations[name] {
+		e.editedActivations[name], router.activations = true, slices.Clip(router.activations)
+	}
+	router.activations = slices.Insert(router.activations, index, activation{key.SKI, key.ActivatedAt, e.position})
 }
 
 func (k *Key) applyRevocation(entry *Entry, cause Cause) {
@@ -187,7 +191,7 @@ func (k *Key) applyRevocation(entry *Entry, cause Cause) {
 func (e *editor) applyFederationRevocation(entry *Entry) {
 	owned := e.loadKey(entry)
 	e.storeKey(owned)
-	for _, key := range e.keys.getValue(entry.SKI) {
+	for _, key := range e.keys.listHolders(entry.SKI) {
 		if key.Member == entry.Member {
 			key.applyRevocation(entry, CauseFederation)
 		} else { // Any member can name the SKI, and reads its own record of the key.
@@ -307,7 +311,8 @@ func (e *editor) endEnrolment(member *Member, entry *Entry) {
 	member.RevokedEnrolments = addSKIs(member.RevokedEnrolments, member.EnrolmentSKI)
 	member.EndedCAKeys = addSKIs(member.EndedCAKeys, member.CAKeys...)
 	member.CAKeys = nil
-	for _, key := range e.ListKeys(func(key *Key) bool { return key.Member == member.ASN && (!key.IsRevoked() || key.IsPublished()) }) {
+	isAffected := func(key *Key) bool { return key.Member == member.ASN && (!key.IsRevoked() || key.IsPublished()) }
+	for _, key := range e.ListUnarchivedKeys(isAffected) {
 		key.applyRevocation(entry, CauseMember)
 		key.EnrolmentEndPosition = cmp.Or(key.EnrolmentEndPosition, entry.Position)
 		e.storeKey(key)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"compress/flate"
+	"encoding/binary"
 	"encoding/gob"
 	"errors"
 	"io"
@@ -10,14 +11,19 @@ import (
 )
 
 // GobEncode implements gob.GobEncoder. It stores only the entries and the position, from which GobDecode derives the rest.
+// Every release reads this format. AppendPacked is much faster.
 func (s *State) GobEncode() ([]byte, error) {
 	var content bytes.Buffer
 	compressor, _ := flate.NewWriter(&content, flate.BestSpeed) // Only an invalid level fails.
 	encoder := gob.NewEncoder(compressor)
 	err := encoder.Encode(s.position)
-	for _, chunk := range append(slices.Clip(s.log.fullChunks), s.log.tail) {
-		err = errors.Join(err, encoder.Encode(chunk))
+	entries := make([]Entry, 0, chunkLength)
+	for entry := range s.log.iterateEntries(Query{}) {
+		if entries = append(entries, *entry); len(entries) == chunkLength {
+			err, entries = errors.Join(err, encoder.Encode(entries)), entries[:0]
+		}
 	}
+	err = errors.Join(err, encoder.Encode(entries))
 	err = errors.Join(err, compressor.Close())
 	return content.Bytes(), err
 }
@@ -42,7 +48,66 @@ func (s *State) GobDecode(content []byte) error {
 			edited.applyEntry(&chunk[index])
 		}
 	}
-	*s = edited.State
+	*s = *edited.finishState()
 	s.position = position
 	return nil
+}
+
+// AppendPacked appends the position and each chunk's size and packed entries. The last chunk is incomplete, and may be empty.
+func (s *State) AppendPacked(data []byte) []byte {
+	chunks := append(slices.Clip(s.log.chunks), &chunk{packed: packEntries(s.log.tail)})
+	byteCount := binary.MaxVarintLen64
+	for _, current := range chunks {
+		byteCount += binary.MaxVarintLen32 + len(current.packed)
+	}
+	data = binary.AppendUvarint(slices.Grow(data, byteCount), s.position)
+	for _, current := range chunks {
+		data = append(binary.AppendUvarint(data, uint64(len(current.packed))), current.packed...)
+	}
+	return data
+}
+
+// ParsePacked returns the state that AppendPacked has encoded.
+func ParsePacked(data []byte) (*State, error) {
+	edited := new(State).newEditor()
+	position, log, err := parsePackedLog(string(data))
+	if err != nil {
+		return nil, err
+	}
+	edited.log = log
+	var folded Entry
+	for entry := range log.iterateEntries(Query{}) {
+		folded = *entry
+		edited.foldEntry(&folded)
+	}
+	edited.position = position
+	return edited.finishState(), nil
+}
+
+func parsePackedLog(data string) (position uint64, log entryLog, err error) {
+	stream := recordCodec{input: data}
+	position = stream.readNumber()
+	log.tail = make([]Entry, chunkLength)
+	for lastPosition := uint64(0); ; {
+		current := &chunk{packed: stream.readSizedBytes()}
+		source, count := newUnpacker(current.packed), 0
+		for ; count < chunkLength && source.records != ""; count++ {
+			entry := &log.tail[count]
+			source.unpackEntry(entry)
+			// Unread fields are those of a later release.
+			if source.input != "" || source.mask >= source.nextBit || entry.Position <= lastPosition {
+				return 0, log, errMalformedRecord
+			}
+			lastPosition = entry.Position
+			current.indexEntry(entry)
+		}
+		switch {
+		case stream.isMalformed || source.isMalformed || source.records != "" || (count < chunkLength) != (stream.input == ""):
+			return 0, log, errMalformedRecord
+		case count < chunkLength:
+			log.tail = log.tail[:count]
+			return position, log, nil
+		}
+		log.chunks = append(log.chunks, current)
+	}
 }

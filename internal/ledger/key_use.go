@@ -15,7 +15,7 @@ type KeyUse struct {
 
 // ListKeyUses returns, the oldest first, one element for each router that has a key in the views at the time now.
 func (s *State) ListKeyUses(now time.Time) []KeyUse {
-	keys := s.ListKeys(func(key *Key) bool { return key.IsInViews() && key.ExpiresAt.After(now) })
+	keys := s.ListUnarchivedKeys(func(key *Key) bool { return key.IsInViews() && key.ExpiresAt.After(now) })
 	var uses []KeyUse
 	indexes := map[memberName]int{}
 	for _, key := range keys {

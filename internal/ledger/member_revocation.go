@@ -30,12 +30,11 @@ func (e *editor) backdateMemberRevocation(member *Member, entry *Entry) {
 	}
 }
 
-// FindCAKeyCertification returns the first certification of the CA key ski of member, if the ledger has one. It scans the log.
+// FindCAKeyCertification returns the first certification of the CA key ski of member, if the ledger has one.
 func (s *State) FindCAKeyCertification(member uint32, ski model.SKI) Decision {
-	for index := range s.log.countEntries() {
-		entry := s.log.getEntry(index)
+	for entry := range s.log.iterateEntries(Query{Member: member, Kinds: []Kind{KindMemberCertified}}) {
 		// An imported enrolment may begin with a later key.
-		if entry.Member == member && entry.Kind == KindMemberCertified && (entry.SKI == ski || entry.EnrolmentSKI == ski) {
+		if entry.Member == member && (entry.SKI == ski || entry.EnrolmentSKI == ski) {
 			return newDecision(entry)
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	// MaxRetiredKeyCount limits Notices.Retired. No member has more than maxRetiredPerMember of them.
 	MaxRetiredKeyCount  = 8192
 	maxRetiredPerMember = 1024
+	// maxPendingRetirementCount bounds editor.pendingRetirements.
+	maxPendingRetirementCount = 512
 )
 
 // Notices accompanies a cache's read. A cache with revocation records gets only EndedManifests and SigningStops. The other
@@ -62,6 +64,8 @@ type retirement struct {
 	router memberName
 	// isHidden omits the key from Notices.Retired. Replicas of every release must still change Notices.Version for it.
 	isHidden bool
+	// recordedAt is the time of its entry. The earlier elements that are RetiredKeyRetention older leave the list.
+	recordedAt time.Time
 }
 
 func encodeRevocationInput(ski model.SKI) []byte {
@@ -98,28 +102,65 @@ func (s *State) GetNotices() Notices {
 	return notices
 }
 
-// retireKey lists key as retired if it has become so, and drops the elements that no longer matter.
+// retireKey lists key as retired if it has become so.
 func (e *editor) retireKey(key Key, entry *Entry) {
 	if key.Cause != CauseScheduled || key.WithdrawnAt.IsZero() || e.isRouterExposed(&key) {
 		return
 	}
-	isHidden := e.isRetirementInvalid(&key, entry)
-	oldest := entry.Time.Add(-RetiredKeyRetention)
-	retained := make([]retirement, 0, len(e.retired)+1)
-	retained = append(retained, retirement{RetiredKey{key.KeyID, key.WithdrawnAt}, memberName{key.Member, key.Router}, isHidden})
-	memberCount := 1
-	for _, retired := range slices.Backward(e.retired) {
-		if retired.router.member == key.Member {
-			memberCount++
-		}
-		isOverLimit := len(retained) == MaxRetiredKeyCount || retired.router.member == key.Member && memberCount > maxRetiredPerMember
-		if !isOverLimit && !retired.WithdrawnAt.Before(oldest) {
-			retained = append(retained, retired)
+	e.pendingRetirements = append(e.pendingRetirements, retirement{
+		RetiredKey{key.KeyID, key.WithdrawnAt}, memberName{key.Member, key.Router}, e.isRetirementInvalid(&key, entry), entry.Time,
+	})
+	if len(e.pendingRetirements) == maxPendingRetirementCount {
+		e.mergeRetirements()
+	}
+	e.notices.Version = entry.Position
+}
+
+// mergeRetirements has the effect of adding the pending retirements one at a time. Unless a limit could
+// remove an element, it needs one pass for all, which keeps the replay of a long log linear.
+func (e *editor) mergeRetirements() {
+	pending := e.pendingRetirements
+	e.pendingRetirements = pending[:0]
+	if len(pending) > 1 {
+		if joined := slices.Concat(e.retired, pending); isWithinRetirementLimits(joined) {
+			e.retired = removeOldRetirements(joined, len(pending))
+			return
 		}
 	}
-	slices.Reverse(retained)
-	e.retired = retained
-	e.notices.Version = entry.Position
+	for _, added := range pending {
+		e.retired = removeOldRetirements(append(slices.Clip(e.retired), added), 1)
+	}
+}
+
+func isWithinRetirementLimits(list []retirement) bool {
+	counts := map[uint32]int{}
+	for index := range list {
+		member := list[index].router.member
+		if counts[member]++; counts[member] > maxRetiredPerMember {
+			return false
+		}
+	}
+	return len(list) <= MaxRetiredKeyCount
+}
+
+// removeOldRetirements removes, in place, the elements of list that its last addedCount elements displace.
+func removeOldRetirements(list []retirement, addedCount int) []retirement {
+	var oldest time.Time
+	lastMember, memberCount, start := list[len(list)-1].router.member, 0, len(list)
+	for index, retired := range slices.Backward(list) {
+		if retired.router.member == lastMember {
+			memberCount++
+		}
+		isOverLimit := len(list)-start == MaxRetiredKeyCount || retired.router.member == lastMember && memberCount > maxRetiredPerMember
+		if !isOverLimit && !retired.WithdrawnAt.Before(oldest) {
+			start--
+			list[start] = retired
+		}
+		if index >= len(list)-addedCount {
+			oldest = clock.SelectLater(oldest, retired.recordedAt.Add(-RetiredKeyRetention))
+		}
+	}
+	return list[start:]
 }
 
 // isRetirementInvalid reports whether another member published key first, or whether a recovery has put entry
@@ -135,11 +176,13 @@ func (s *State) findStatedTime(decision Decision) time.Time {
 	if !decision.At.Equal(time.Unix(0, 0)) {
 		return decision.At
 	}
-	return s.log.getEntry(s.log.findIndexAfter(decision.Position - 1)).GetEventTime()
+	entry := s.log.getEntry(s.log.findIndexAfter(decision.Position - 1))
+	return entry.GetEventTime()
 }
 
 // dropRetiredKeys makes the keys that isStolen accepts stolen ones.
 func (e *editor) dropRetiredKeys(entry *Entry, isStolen func(retirement) bool) {
+	e.mergeRetirements()
 	if slices.ContainsFunc(e.retired, isStolen) {
 		e.retired = slices.DeleteFunc(slices.Clone(e.retired), isStolen)
 		e.notices.Version = entry.Position

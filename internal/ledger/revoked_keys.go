@@ -21,14 +21,18 @@ type RevokedKey struct {
 // exposure holds the positions of a member's last entries which say that some router's keys, and that any router's, may be stolen.
 type exposure struct{ someRouter, anyRouter uint64 }
 
-// ListRevokedKeys returns the revoked keys whose description the entries after position may have changed.
+// VisitRevokedKeys calls visitKey for the revoked keys whose description the entries after position may have changed.
 // A key is omitted while another member has an unrevoked certificate for it under the same ASN.
-func (s *State) ListRevokedKeys(position uint64) (revoked []RevokedKey) {
+func (s *State) VisitRevokedKeys(position uint64, visitKey func(RevokedKey)) {
 	changedSKIs, exposures := s.listKeyChanges(position)
 	addKey := func(key *Key) {
 		if key.IsRevoked() && s.MayRevokeInViews(key) {
-			revoked = append(revoked, s.describeRevokedKey(key, exposures[key.Member]))
+			visitKey(s.describeRevokedKey(key, exposures[key.Member]))
 		}
+	}
+	if position == 0 {
+		s.keys.visitKeys(true, addKey)
+		return
 	}
 	for member := range exposures {
 		for key := range s.iterateMemberKeys(member) {
@@ -38,13 +42,13 @@ func (s *State) ListRevokedKeys(position uint64) (revoked []RevokedKey) {
 		}
 	}
 	for ski := range changedSKIs {
-		for _, key := range s.keys.getValue(ski) {
+		for _, key := range s.keys.listHolders(ski) {
 			addKey(&key)
 		}
 	}
-	return revoked
 }
 
+// listKeyChanges returns no SKIs for position 0, after which all have changed.
 func (s *State) listKeyChanges(position uint64) (changedSKIs map[model.SKI]bool, exposures map[uint32]exposure) {
 	changedSKIs, exposures = map[model.SKI]bool{}, map[uint32]exposure{}
 	addExposure := func(entry *Entry, member uint32, router string) {
@@ -55,14 +59,22 @@ func (s *State) listKeyChanges(position uint64) (changedSKIs map[model.SKI]bool,
 		}
 		exposures[member] = exposed
 	}
-	for index := s.log.findIndexAfter(position); index < s.log.countEntries(); index++ {
-		switch entry := s.log.getEntry(index); entry.Kind {
+	addChange := func(entry *Entry) {
+		if position > 0 {
+			changedSKIs[entry.SKI] = true
+		}
+	}
+	for entry := range s.log.iterateEntries(Query{After: position}) {
+		switch entry.Kind {
 		case KindKeyPublished, KindKeyWithdrawn, KindKeyCertified:
-			changedSKIs[entry.SKI] = true
+			addChange(entry)
 		case KindKeyRevoked, KindKeyRevokedByFederation:
-			changedSKIs[entry.SKI] = true
-			for _, key := range s.keys.getValue(entry.SKI) {
-				if entry.Kind == KindKeyRevokedByFederation || entry.Cause == CauseEmergency && key.Member == entry.Member {
+			addChange(entry)
+			if entry.Kind == KindKeyRevoked && entry.Cause != CauseEmergency {
+				continue
+			}
+			for _, key := range s.keys.listHolders(entry.SKI) {
+				if entry.Kind == KindKeyRevokedByFederation || key.Member == entry.Member {
 					addExposure(entry, key.Member, key.Router)
 				}
 			}
@@ -79,12 +91,12 @@ func (s *State) listKeyChanges(position uint64) (changedSKIs map[model.SKI]bool,
 // MayRevokeInViews reports whether key has an ASN, and no other member has published an unrevoked certificate for it under that ASN.
 // Anyone can certify a public key, and a former holder of an ASN must not revoke the current holder's.
 func (s *State) MayRevokeInViews(key *Key) bool {
-	return key.ASN != 0 && !slices.ContainsFunc(s.keys.getValue(key.SKI), func(other Key) bool {
+	return key.ASN != 0 && !slices.ContainsFunc(s.keys.unarchived.getValue(key.SKI), func(other Key) bool {
 		return other.Member != key.Member && other.KeyID == key.KeyID && !other.PublishedAt.IsZero() && !other.IsRevoked()
 	})
 }
 
-func (s *State) getRevocationEntry(key *Key) *Entry {
+func (s *State) getRevocationEntry(key *Key) Entry {
 	return s.log.getEntry(s.log.findIndexAfter(key.Revocation.Position - 1))
 }
 
@@ -109,7 +121,7 @@ func (s *State) describeRevokedKey(key *Key, exposed exposure) RevokedKey {
 		described.ViewCause = CauseEmergency
 	case s.isRetirementInvalid(key, &Entry{Member: key.Member}):
 		described.ViewCause = CauseEmergency
-	case member.IsRevoked(), position < member.Certification.Position, s.isEnrolmentEnded(entry):
+	case member.IsRevoked(), position < member.Certification.Position, s.isEnrolmentEnded(&entry):
 		described.ViewCause = CauseMember
 	}
 	return described
@@ -123,7 +135,7 @@ func (s *State) isRouterExposed(key *Key) bool {
 }
 
 // ListHolders returns the key ski of each member that has named it.
-func (s *State) ListHolders(ski model.SKI) []Key { return s.keys.getValue(ski) }
+func (s *State) ListHolders(ski model.SKI) []Key { return s.keys.listHolders(ski) }
 
 // AffectsKey reports whether e, a revocation of key, gives it a worse cause or an earlier suspicion.
 func (e *Entry) AffectsKey(key *Key) bool {

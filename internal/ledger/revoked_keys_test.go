@@ -42,12 +42,12 @@ func TestRevokedKeysHaveTheCauseThatViewsNeed(t *testing.T) {
 		for _, entry := range test.entries {
 			position := state.GetPosition()
 			state = state.ApplyEntries(entry)
-			for _, key := range state.ListRevokedKeys(position) {
+			for _, key := range listRevokedKeys(state, position) {
 				latest = key.ViewCause
 			}
 		}
 		require.Equal(t, test.expected, latest, name)
-		whole := append(state.ListRevokedKeys(0), RevokedKey{})
+		whole := append(listRevokedKeys(state, 0), RevokedKey{})
 		require.Equal(t, test.expected, whole[0].ViewCause, "%s, from the first entry", name)
 	}
 }
@@ -60,7 +60,7 @@ func TestEveryScheduledRevocationOfAMemberIsRetired(t *testing.T) {
 			state = state.ApplyEntries(entry)
 		}
 	}
-	keys := state.ListRevokedKeys(0)
+	keys := listRevokedKeys(state, 0)
 	require.Len(t, keys, 2*maxRetiredPerMember)
 	for _, key := range keys {
 		require.Equal(t, CauseScheduled, key.ViewCause)
@@ -73,4 +73,9 @@ func TestLatestEndOfOriginsCounts(t *testing.T) {
 		Entry{Kind: KindOriginsEnded, Member: 1, Subject: "9"}, Entry{Kind: KindOriginsEnded, Member: 1, Subject: "8"})
 	require.Equal(t, map[uint32]*big.Int{1: big.NewInt(9)}, state.ListEndedManifests())
 	require.Zero(t, state.GetNoticesVersion(), "replicas of earlier releases do not advance the serial")
+}
+
+func listRevokedKeys(state *State, position uint64) (keys []RevokedKey) {
+	state.VisitRevokedKeys(position, func(key RevokedKey) { keys = append(keys, key) })
+	return keys
 }

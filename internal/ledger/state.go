@@ -15,10 +15,9 @@ import (
 // correctly about them. The zero State is empty.
 type State struct {
 	// position is that of the last entry, or the start of a later epoch.
-	position uint64
-	log      entryLog
-	// keys has one element per member that has certified the SKI, in order of position.
-	keys        table[model.SKI, []Key]
+	position    uint64
+	log         entryLog
+	keys        keyTable
 	memberKeys  table[uint32, *keyNode]
 	routers     table[memberName, Router]
 	emergencies table[memberName, Emergency]
@@ -66,11 +65,7 @@ func (s *State) GetStartTime() time.Time {
 
 // ListEntries returns the first limit entries that query selects, and the Query.After that continues the list.
 func (s *State) ListEntries(query Query, limit int) (entries []Entry, next uint64) {
-	for index := s.log.findIndexAfter(query.After); index < s.log.countEntries(); index++ {
-		entry := s.log.getEntry(index)
-		if !query.matchesEntry(entry) {
-			continue
-		}
+	for entry := range s.log.iterateEntries(query) {
 		if len(entries) == limit {
 			return entries, entry.Position - 1
 		}
@@ -88,7 +83,7 @@ func (s *State) FindRequest(member uint32, kind Kind, id string) uint64 {
 
 // FindKey returns the key ski of whichever member published it first, or else named it first.
 func (s *State) FindKey(ski model.SKI) (key Key, found bool) {
-	for _, holder := range s.keys.getValue(ski) {
+	for _, holder := range s.keys.listHolders(ski) {
 		if !found || !holder.PublishedAt.IsZero() && (key.PublishedAt.IsZero() || holder.PublishedAt.Before(key.PublishedAt)) {
 			key = holder
 			found = true
@@ -99,7 +94,7 @@ func (s *State) FindKey(ski model.SKI) (key Key, found bool) {
 
 // GetKey returns the key ski of member. Anyone can certify a public key, so no member's entries affect another's key.
 func (s *State) GetKey(member uint32, ski model.SKI) (key Key, found bool) {
-	for _, holder := range s.keys.getValue(ski) {
+	for _, holder := range s.keys.listHolders(ski) {
 		if holder.Member == member {
 			return holder, true
 		}
@@ -109,27 +104,9 @@ func (s *State) GetKey(member uint32, ski model.SKI) (key Key, found bool) {
 
 // IsKeyRevoked reports whether member may never certify the router key ski again.
 func (s *State) IsKeyRevoked(member uint32, ski model.SKI) bool {
-	return slices.ContainsFunc(s.keys.getValue(ski), func(key Key) bool {
+	return slices.ContainsFunc(s.keys.listHolders(ski), func(key Key) bool {
 		return key.Cause == CauseFederation || key.Member == member && key.IsRevoked()
 	})
-}
-
-// ListKeys returns, in order of position, the keys that isSelected accepts.
-func (s *State) ListKeys(isSelected func(*Key) bool) []Key {
-	var selected []*Key
-	for holders := range s.keys.iterateValues() {
-		for index := range holders {
-			if isSelected(&holders[index]) {
-				selected = append(selected, &holders[index])
-			}
-		}
-	}
-	slices.SortFunc(selected, func(left, right *Key) int { return cmp.Compare(left.Position, right.Position) })
-	keys := make([]Key, len(selected))
-	for index, key := range selected {
-		keys[index] = *key
-	}
-	return keys
 }
 
 // GetRouter returns the state of a router, which is empty if no entry names it.
@@ -183,7 +160,7 @@ func (s *State) IsRootRetired(ski model.SKI) bool { return slices.Contains(s.ret
 
 func selectSorted[K comparable, V any](source table[K, V], isSelected func(V) bool, compare func(V, V) int) []V {
 	selected := []V{}
-	for value := range source.iterateValues() {
+	for _, value := range source.iterateItems() {
 		if isSelected(value) {
 			selected = append(selected, value)
 		}

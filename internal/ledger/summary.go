@@ -42,6 +42,7 @@ func (s *State) BuildSummary(query SummaryQuery, now time.Time) Summary {
 		return (query.Member == 0 || query.Member == member) && (endedAt.IsZero() || !endedAt.Before(query.From))
 	}
 	emergencyKeyPositions := map[uint64]bool{}
+	includesArchived := !query.From.After(s.keys.archivedUntil)
 	emergencies := s.ListEmergencies(func(emergency Emergency) bool {
 		key, _ := s.GetKey(emergency.Member, emergency.SKI)
 		isKeySelected := !key.PublishedAt.IsZero() && isSelected(key.Member, key.GetEndOfValidity())
@@ -49,11 +50,12 @@ func (s *State) BuildSummary(query SummaryQuery, now time.Time) Summary {
 			return false
 		}
 		emergencyKeyPositions[key.Position] = true
+		includesArchived = includesArchived || key.Cause == CauseScheduled
 		return true
 	})
 	summary := Summary{
 		Position: s.position, Time: now, StartedAt: s.GetStartTime(), Routers: s.ListRouters(query.Member),
-		Keys: s.ListKeys(func(key *Key) bool {
+		Keys: s.selectKeys(includesArchived, func(key *Key) bool {
 			isCompromised := key.Cause == CauseEmergency || key.Cause == CauseFederation
 			isReported := isCompromised && isSelected(key.Member, cmp.Or(key.ReportedStolenAt, key.Revocation.At))
 			return isSelected(key.Member, key.GetEndOfValidity()) || isReported || emergencyKeyPositions[key.Position]

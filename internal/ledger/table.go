@@ -4,16 +4,10 @@ import (
 	"hash/maphash"
 	"iter"
 	"maps"
-	"slices"
-	"sort"
 )
 
-const (
-	// shardCount keeps the copy that one write makes at about 350 of ten years' 90,000 keys.
-	shardCount = 256
-	// chunkLength bounds the entries that one append copies.
-	chunkLength = 64
-)
+// shardCount keeps the copy that one write makes at about 2,100 of ten years' 540,000 keys.
+const shardCount = 256
 
 var shardSeed = maphash.MakeSeed()
 
@@ -31,14 +25,21 @@ type shard[K comparable, V any] struct {
 	values map[K]V
 }
 
-func (t table[K, V]) getValue(key K) (value V) {
+func (t table[K, V]) getShard(key K) map[K]V {
 	if t.shards == nil {
-		return value
+		return nil
 	}
-	return t.shards[maphash.Comparable(shardSeed, key)%shardCount].values[key]
+	return t.shards[maphash.Comparable(shardSeed, key)%shardCount].values
 }
 
+func (t table[K, V]) getValue(key K) V { return t.getShard(key)[key] }
+
 func (t *table[K, V]) setValue(token *editToken, key K, value V) {
+	t.editShard(token, key)[key] = value
+}
+
+// editShard returns the shard of key, after copying it if token does not own it.
+func (t *table[K, V]) editShard(token *editToken, key K) map[K]V {
 	if t.owner != token {
 		copied := new([shardCount]shard[K, V])
 		if t.shards != nil {
@@ -52,51 +53,24 @@ func (t *table[K, V]) setValue(token *editToken, key K, value V) {
 		maps.Copy(values, target.values)
 		*target = shard[K, V]{token, values}
 	}
-	target.values[key] = value
+	return target.values
 }
 
-// iterateValues yields the values in no defined order.
-func (t table[K, V]) iterateValues() iter.Seq[V] {
-	return func(yield func(V) bool) {
+func (t *table[K, V]) deleteValue(token *editToken, key K) {
+	if _, exists := t.getShard(key)[key]; exists {
+		delete(t.editShard(token, key), key)
+	}
+}
+
+// iterateItems yields the keys and values in no defined order.
+func (t table[K, V]) iterateItems() iter.Seq2[K, V] {
+	return func(yield func(K, V) bool) {
 		for index := 0; t.shards != nil && index < shardCount; index++ {
-			for _, value := range t.shards[index].values {
-				if !yield(value) {
+			for key, value := range t.shards[index].values {
+				if !yield(key, value) {
 					return
 				}
 			}
 		}
-	}
-}
-
-// entryLog is a copy-on-write list of entries in order of position. Its zero value is empty.
-type entryLog struct {
-	owner *editToken
-	// fullChunks has chunkLength entries in each element.
-	fullChunks [][]Entry
-	tail       []Entry
-}
-
-func (l *entryLog) countEntries() int { return len(l.fullChunks)*chunkLength + len(l.tail) }
-
-func (l *entryLog) getEntry(index int) *Entry {
-	if chunkIndex := index / chunkLength; chunkIndex < len(l.fullChunks) {
-		return &l.fullChunks[chunkIndex][index%chunkLength]
-	}
-	return &l.tail[index%chunkLength]
-}
-
-// findIndexAfter returns the index of the first entry after position, or the entry count.
-func (l *entryLog) findIndexAfter(position uint64) int {
-	return sort.Search(l.countEntries(), func(index int) bool { return l.getEntry(index).Position > position })
-}
-
-func (l *entryLog) appendEntry(token *editToken, entry *Entry) {
-	if l.owner != token {
-		*l = entryLog{token, slices.Clip(l.fullChunks), append(make([]Entry, 0, chunkLength), l.tail...)}
-	}
-	l.tail = append(l.tail, *entry)
-	if len(l.tail) == chunkLength {
-		l.fullChunks = append(l.fullChunks, l.tail)
-		l.tail = make([]Entry, 0, chunkLength)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -25,6 +26,9 @@ const (
 	// authorityFormatVersion adds the authorities' logs and revocation records.
 	authorityFormatVersion byte = 4
 	maxFormatVersion            = authorityFormatVersion
+
+	// packedLedgerFlag, in the first byte of a state, means that ledger.State.AppendPacked follows the gob, whose ledger is empty.
+	packedLedgerFlag byte = 0x80
 )
 
 // hasAuthorityLogs reports whether every replica reads authorityFormatVersion, so that a command may use it.
@@ -50,6 +54,35 @@ func encodeRecord(value interface{ getFormatVersion() byte }) ([]byte, error) {
 	buffer := bytes.NewBuffer([]byte{value.getFormatVersion()})
 	err := gob.NewEncoder(buffer).Encode(value)
 	return buffer.Bytes(), err
+}
+
+// encodeState packs the ledger once every replica reads that.
+func encodeState(content *state) ([]byte, error) {
+	if !content.hasAuthorityLogs() {
+		return encodeRecord(content)
+	}
+	remainder := *content
+	remainder.Ledger = ledger.State{}
+	data, err := encodeRecord(&remainder)
+	data[0] |= packedLedgerFlag
+	return content.Ledger.AppendPacked(data), err
+}
+
+// decodeState returns the zero state for empty data.
+func decodeState(data []byte) (*state, error) {
+	if len(data) == 0 || data[0] != authorityFormatVersion|packedLedgerFlag {
+		return decodeRecord[state](data)
+	}
+	content, reader := new(state), bytes.NewReader(data[1:])
+	if err := gob.NewDecoder(reader).Decode(content); err != nil { // It does not read ahead in an io.ByteReader.
+		return nil, err
+	}
+	parsed, err := ledger.ParsePacked(data[len(data)-reader.Len():])
+	if err != nil {
+		return nil, err
+	}
+	content.Ledger = *parsed
+	return content, nil
 }
 
 // decodeRecord returns the zero Record for empty data.

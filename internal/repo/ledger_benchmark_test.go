@@ -73,10 +73,10 @@ func BenchmarkLedgerSnapshot(b *testing.B) {
 	emptyBytes := measureHeapBytes()
 	content := buildLedger(10)
 	heapBytes := measureHeapBytes() - emptyBytes
-	encoded := testutil.Must(content.GobEncode())
+	encoded := content.AppendPacked(nil)
 	b.Run("encode", func(b *testing.B) {
 		for b.Loop() {
-			testutil.Must(content.GobEncode())
+			content.AppendPacked(nil)
 		}
 		b.ReportMetric(float64(content.CountEntries()), "entries")
 		b.ReportMetric(float64(len(encoded))/1e6, "disk-MB")
@@ -84,7 +84,7 @@ func BenchmarkLedgerSnapshot(b *testing.B) {
 	})
 	b.Run("decode", func(b *testing.B) {
 		for b.Loop() {
-			require.NoError(b, new(ledger.State).GobDecode(encoded))
+			testutil.Must(ledger.ParsePacked(encoded))
 		}
 	})
 }

@@ -84,7 +84,7 @@ func updateKeyAlarms(alarms *daemon.Alarms, state *ledger.State, cycle model.Cyc
 			due = append(due, subject)
 		}
 	}
-	for _, key := range state.ListKeys(func(key *ledger.Key) bool {
+	for _, key := range state.ListUnarchivedKeys(func(key *ledger.Key) bool {
 		return key.IsRevoked() && key.IsPublished() && key.ExpiresAt.After(now) && now.Sub(key.Revocation.At) > time.Duration(cycle)
 	}) {
 		unpublished = append(unpublished, fmt.Sprintf("key %s of %s", key.SKI, formatRouter(key.Member, key.Router)))
@@ -126,7 +126,7 @@ func (c ledgerCollector) Describe(descriptions chan<- *prometheus.Desc) {
 // countEmergencies counts the emergency rollovers, and the keys that their members revoked as compromised outside one.
 func countEmergencies(state *ledger.State) int {
 	emergencies := state.ListEmergencies(func(emergency ledger.Emergency) bool { return !emergency.Imported })
-	return len(emergencies) + len(state.ListKeys(func(key *ledger.Key) bool {
+	return len(emergencies) + len(state.ListUnarchivedKeys(func(key *ledger.Key) bool {
 		return key.Cause == ledger.CauseEmergency && !key.Imported && !slices.ContainsFunc(emergencies, func(emergency ledger.Emergency) bool {
 			return emergency.Member == key.Member && emergency.Router == key.Router && emergency.Request.Position < key.Revocation.Position &&
 				(!emergency.Finish.IsSet() || key.Revocation.Position < emergency.Finish.Position)

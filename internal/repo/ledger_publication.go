@@ -194,7 +194,7 @@ func (o *observer) observeEndedCAKeys(asn uint32, previous, next []*rpki.Certifi
 		}
 	}
 	if len(endedEnrolments) > 0 {
-		for _, key := range o.current.Ledger.ListKeys(func(key *ledger.Key) bool { return key.Member == asn && key.IsPublished() }) {
+		for _, key := range o.current.Ledger.ListUnarchivedKeys(func(key *ledger.Key) bool { return key.Member == asn && key.IsPublished() }) {
 			o.addEntry(ledger.Entry{Kind: ledger.KindKeyWithdrawn, Member: asn, SKI: key.SKI})
 		}
 	}

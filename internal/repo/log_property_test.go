@@ -181,7 +181,7 @@ func (m *logModel) commitWrite(host *modelHost) {
 // loseData is `repo recover` from an earlier disk, or a rollback of all disks.
 func (m *logModel) loseData(startsEpoch bool) {
 	snapshot := m.snapshots[m.random.IntN(len(m.snapshots))]
-	restored := testutil.Must(decodeRecord[state](snapshot.content))
+	restored := testutil.Must(decodeState(snapshot.content))
 	if startsEpoch {
 		testutil.Must(beginEpoch(restored, consensus.Lineage{Epoch: uint64(len(m.snapshots)) + m.repository.Position.Epoch + 1000}))
 	}
@@ -189,7 +189,7 @@ func (m *logModel) loseData(startsEpoch bool) {
 }
 
 func (m *logModel) takeSnapshot() {
-	m.snapshots = append(m.snapshots, modelSnapshot{testutil.Must(encodeRecord(m.repository.state)), joinSets(m.stored)})
+	m.snapshots = append(m.snapshots, modelSnapshot{testutil.Must(encodeState(m.repository.state)), joinSets(m.stored)})
 }
 
 func (m *logModel) runOperation() {

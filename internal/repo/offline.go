@@ -131,7 +131,7 @@ func beginEpoch(content *state, lineage consensus.Lineage) (consensus.DiskState,
 	for _, publisher := range content.Publishers {
 		publisher.LastSerial = 0
 	}
-	data, err := encodeRecord(content)
+	data, err := encodeState(content)
 	return consensus.NewGenesis(lineage, len(content.ReplicaNames), data), err
 }
 
@@ -158,7 +158,7 @@ func useDirectoryIfExists(directory string, use func(*store.Store, consensus.Dis
 
 // replayLog applies every entry of disk. A stopped replica cannot tell which of them were acknowledged.
 func replayLog(disk consensus.DiskState) (*state, error) {
-	current, err := decodeRecord[state](disk.Snapshot.Data)
+	current, err := decodeState(disk.Snapshot.Data)
 	if err != nil {
 		return nil, err
 	}

@@ -109,7 +109,7 @@ func openReplica(process *daemon.Daemon, settings *Config) (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.state, err = decodeRecord[state](disk.Snapshot.Data)
+	r.state, err = decodeState(disk.Snapshot.Data)
 	if err != nil {
 		_ = storage.Close()
 		return nil, err
@@ -183,7 +183,7 @@ func (r *replica) completeWork(ctx context.Context, work *consensus.Work) (err e
 			return err
 		}
 		if work.Write.ClearLog {
-			r.state, err = decodeRecord[state](work.Write.Snapshot.Data)
+			r.state, err = decodeState(work.Write.Snapshot.Data)
 			if err != nil {
 				return err
 			}
@@ -288,7 +288,7 @@ func (r *replica) startCompaction(ctx context.Context) {
 	r.compactedPosition = position
 	r.uncompactedLogBytes = 0
 	r.compactions.Go(func() {
-		data, err := encodeRecord(content)
+		data, err := encodeState(content)
 		if err == nil {
 			_, err = r.storage.WriteSnapshot(data)
 		}

@@ -34,7 +34,7 @@ func (r *replica) saveSuperseded(disk *consensus.DiskState) error {
 	if err != nil {
 		return err
 	}
-	data, err := encodeRecord(content)
+	data, err := encodeState(content)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (r *replica) restoreSupersededStates(ctx context.Context) error {
 		if data == nil || err != nil {
 			return err
 		}
-		superseded, err := decodeRecord[state](data)
+		superseded, err := decodeState(data)
 		if err == nil {
 			if superseded.hasAuthorityLogs() {
 				r.isUpgradeLost.Store(true)

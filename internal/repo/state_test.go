@@ -119,7 +119,7 @@ func TestHistoryRebuildsEveryRetainedSerial(t *testing.T) {
 		publication.ApplyChanges(objects, next.Publication.Changes)
 		objectsByCursor[rrdp.Cursor{Position: current.Position, HistoryHash: current.History.Hash}] = maps.Clone(objects)
 	}
-	current = testutil.Must(decodeRecord[state](testutil.Must(encodeRecord(current))))
+	current = testutil.Must(decodeState(testutil.Must(encodeState(current))))
 	for cursor, earlier := range objectsByCursor {
 		if !reflect.DeepEqual(current.buildSnapshot(cursor.Position.Serial).Changes, publication.DiffObjects(nil, earlier)) {
 			t.Fatalf("snapshot of %+v differs from the objects at that time", cursor)
@@ -154,7 +154,7 @@ func TestHistoryIsBoundedAndOutlastsNotification(t *testing.T) {
 }
 
 func TestUnknownRecordVersionIsRefused(t *testing.T) {
-	if _, err := decodeRecord[state]([]byte{maxFormatVersion + 1}); err == nil || !strings.Contains(err.Error(), "format version") {
+	if _, err := decodeState([]byte{maxFormatVersion + 1}); err == nil || !strings.Contains(err.Error(), "format version") {
 		t.Errorf("error is %v, expected one about the format version", err)
 	}
 }

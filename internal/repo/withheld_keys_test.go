@@ -31,11 +31,14 @@ func TestRestoredPointWithholdsAKeyThatItsReplicaHasRevoked(t *testing.T) {
 	})}
 
 	recovered.Position.Epoch = NewEpoch() + 1
-	require.Empty(t, recovered.Ledger.ListRevokedKeys(0))
+	var revoked []ledger.RevokedKey
+	addKey := func(key ledger.RevokedKey) { revoked = append(revoked, key) }
+	recovered.Ledger.VisitRevokedKeys(0, addKey)
+	require.Empty(t, revoked)
 	changes := publication.DiffObjects(previous, objects)
 	proposal := testutil.Must(publications.buildCommand(&recovered, firstASN, changes, time.Now().Add(time.Minute)))
 	proposal.Epoch = recovered.Position.Epoch
-	revoked := recovered.applyCommand(proposal).Ledger.ListRevokedKeys(0)
+	recovered.applyCommand(proposal).Ledger.VisitRevokedKeys(0, addKey)
 	require.Len(t, revoked, 1)
 	require.Equal(t, model.KeyID{ASN: firstASN, SKI: stolen.SKI}, revoked[0].KeyID)
 }

@@ -33,13 +33,13 @@ func deriveRecords(previous, current *State) (records []*revocation.Record) {
 	if previous != nil && previous.Epoch == current.Epoch {
 		position = previous.Ledger.GetPosition()
 	}
-	for _, key := range current.Ledger.ListRevokedKeys(position) {
+	current.Ledger.VisitRevokedKeys(position, func(key ledger.RevokedKey) {
 		publicKey := current.FindPublicKey(key.Member, key.SKI)
 		if previous != nil && publicKey == [65]byte{} { // One command can revoke a key and withdraw its certificate.
 			publicKey = previous.FindPublicKey(key.Member, key.SKI)
 		}
 		records = append(records, newRecord(&key.Key, publicKey, recordCauses[key.ViewCause], key.RevokedAt))
-	}
+	})
 	return records
 }
 

@@ -1,0 +1,101 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
+)
+
+// keyTable holds every key. Nearly all keys of an old ledger are archived: they have one holder, which has withdrawn them in a
+// scheduled rollover. Those are packed and kept apart, so that they cost little memory and recurring work never visits them.
+type keyTable struct {
+	// unarchived has one element per member that has certified the SKI, in order of position.
+	unarchived table[model.SKI, []Key]
+	archived   table[model.SKI, string]
+	// archivedUntil is no earlier than the end of any archived key's validity.
+	archivedUntil time.Time
+}
+
+func unpackKey(ski model.SKI, packed string) (key Key) {
+	source := newUnpacker(packed)
+	source.openRecord()
+	source.codeKey(&key)
+	key.SKI = ski
+	return key
+}
+
+func (t *keyTable) listHolders(ski model.SKI) []Key {
+	if holders := t.unarchived.getValue(ski); holders != nil {
+		return holders
+	}
+	if packed := t.archived.getValue(ski); packed != "" {
+		return []Key{unpackKey(ski, packed)}
+	}
+	return nil
+}
+
+// storeKey adds or replaces the key of key.Member.
+func (e *editor) storeKey(key Key) {
+	keys, ski := &e.keys, key.SKI
+	holders := keys.listHolders(ski)
+	index := slices.IndexFunc(holders, func(holder Key) bool { return holder.Member == key.Member })
+	if index < 0 {
+		index = len(holders)
+		e.memberKeys.setValue(e.token, key.Member, &keyNode{ski, e.memberKeys.getValue(key.Member)})
+	}
+	if index == 0 && len(holders) <= 1 && key.Cause == CauseScheduled && !key.WithdrawnAt.IsZero() {
+		e.keyPacker.addRecord(func(codec *recordCodec) { codec.codeKey(&key) })
+		keys.archived.setValue(e.token, ski, e.keyPacker.takeString())
+		keys.unarchived.deleteValue(e.token, ski)
+		keys.archivedUntil = clock.SelectLater(keys.archivedUntil, key.GetEndOfValidity())
+		return
+	}
+	next := make([]Key, max(len(holders), index+1))
+	copy(next, holders)
+	next[index] = key
+	keys.unarchived.setValue(e.token, ski, next)
+	keys.archived.deleteValue(e.token, ski)
+}
+
+// visitKeys calls visitKey for each key, in no defined order. The pointer is valid during the call.
+func (t *keyTable) visitKeys(includesArchived bool, visitKey func(*Key)) {
+	for _, holders := range t.unarchived.iterateItems() {
+		for index := range holders {
+			visitKey(&holders[index])
+		}
+	}
+	if !includesArchived {
+		return
+	}
+	var key Key
+	for ski, packed := range t.archived.iterateItems() {
+		key = unpackKey(ski, packed)
+		visitKey(&key)
+	}
+}
+
+// ListKeys returns, in order of position, the keys that isSelected accepts. Its cost grows with the ledger's age.
+func (s *State) ListKeys(isSelected func(*Key) bool) []Key { return s.selectKeys(true, isSelected) }
+
+// ListUnarchivedKeys is a quick ListKeys for an isSelected that accepts no key which is withdrawn and has CauseScheduled.
+func (s *State) ListUnarchivedKeys(isSelected func(*Key) bool) []Key {
+	return s.selectKeys(false, isSelected)
+}
+
+func (s *State) selectKeys(includesArchived bool, isSelected func(*Key) bool) []Key {
+	var selected []*Key
+	s.keys.visitKeys(includesArchived, func(key *Key) {
+		if isSelected(key) {
+			selected = append(selected, new(*key))
+		}
+	})
+	slices.SortFunc(selected, func(left, right *Key) int { return cmp.Compare(left.Position, right.Position) })
+	keys := make([]Key, len(selected))
+	for index, key := range selected {
+		keys[index] = *key
+	}
+	return keys
+}
