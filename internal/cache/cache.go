@@ -83,9 +83,15 @@ func runCache(ctx context.Context, configPath string, discardingSync DiscardingS
 	verifier := feed.Verifier{Credentials: node.Credentials, ReplicaCount: len(settings.Repository)}
 	recordReader := feed.NewReader(recordTransport, verifier, records)
 	mirror.ReadRevocations = recordReader.ReadUpTo
-	source, runArchive := addArchive(node, settings, mirror)
+	var source repository
+	var tasks []func(context.Context) error
 	if discardingSync != nil {
 		source, output.validate = discardingMirror{mirror, discardingSync}, acceptEmptyView
+	} else {
+		mirrorPath := filepath.Join(settings.DataDirectory.String(), mirrorFileName)
+		stored, runStore := addMirrorStore(mirror, mirrorPath, model.Cycle(cycle), node.Logger)
+		archived, runArchive := addArchive(node, settings, stored)
+		source, tasks = archived, append(tasks, newTask(runStore), newTask(runArchive))
 	}
 	reader = newFetcher(source, output, cycle)
 	reader.replicaCount = len(settings.Repository)
@@ -94,12 +100,11 @@ func runCache(ctx context.Context, configPath string, discardingSync DiscardingS
 	registerAPI(node, reader)
 	registerMetrics(node, reader)
 
-	tasks := []func(context.Context) error{newTask(reader.runReads), newTask(output.runTimer), newTask(forwarder.Run),
+	tasks = append(tasks, newTask(reader.runReads), newTask(output.runTimer), newTask(forwarder.Run),
 		newTask(func(ctx context.Context) { output.saveEndedOrigins(ctx, endedOriginsPath, node.Logger) }),
 		newTask(func(ctx context.Context) { records.run(ctx, cycle, node.Alarms) }),
 		newTask(follower.run),
-		newListenerTask(settings.Listen, server.ServeTLS), newListenerTask(settings.TCPListen, server.ServeTCP)}
-	tasks = append(tasks, newTask(runArchive))
+		newListenerTask(settings.Listen, server.ServeTLS), newListenerTask(settings.TCPListen, server.ServeTCP))
 	if settings.Push {
 		tasks = append(tasks, newTask(reader.runLongPoll))
 	}

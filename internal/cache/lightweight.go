@@ -8,7 +8,7 @@ import (
 	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
-// DiscardingSync wraps mirror.Sync, and may let caches share the memory of their objects.
+// DiscardingSync wraps mirror.Sync, and may let caches share the memory of their objects. It replaces the stored mirror.
 type DiscardingSync func(ctx context.Context, mirror *rrdp.Client) (*rrdp.Update, error)
 
 // RunLightweight runs a member's cache for a benchmark, which has thousands in one process. It exchanges with the

@@ -25,6 +25,8 @@ const maxSnapshotCount = 4
 // Host runs lightweight nodes, which share the memory of equal objects and keys. It is safe for concurrent use.
 type Host struct {
 	snapshots *semaphore.Weighted
+	// mirrors maps the configuration path of each cache to its last *rrdp.Client, which stands for the file of its mirror.
+	mirrors sync.Map
 
 	mutex sync.Mutex
 	// objects holds the latest content of each URI, and keys the latest keys from each cache address.
@@ -48,7 +50,12 @@ func (h *Host) RunNode(ctx context.Context, role identity.Role, configPath strin
 	case identity.RoleCA:
 		return ca.Roles{Member: member.Role}.Run(ctx, configPath)
 	case identity.RoleCache:
-		return cache.RunLightweight(ctx, configPath, h.syncMirror)
+		return cache.RunLightweight(ctx, configPath, func(ctx context.Context, mirror *rrdp.Client) (*rrdp.Update, error) {
+			if previous, exists := h.mirrors.Swap(configPath, mirror); exists && previous != mirror {
+				mirror.RestoreMirror(previous.(*rrdp.Client).GetMirror())
+			}
+			return h.syncMirror(ctx, mirror)
+		})
 	default:
 		return h.runRouter(ctx, configPath)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -53,9 +54,19 @@ type Update struct {
 	historyHash string
 }
 
+// GetCursor returns the cursor of the mirror after u.
+func (u *Update) GetCursor() Cursor { return Cursor{u.Attestation.Position, u.historyHash} }
+
+// Mirror is the content of the repository at Cursor. Objects is keyed by rsync URI.
+type Mirror struct {
+	Cursor    Cursor
+	SessionID string
+	Objects   map[string][]byte
+}
+
 // Client mirrors the repository. Every call fails over across the replicas and has a timeout.
-// Sync, RequestSnapshot and GetObjects belong to one goroutine; the other methods are safe
-// for concurrent use.
+// Sync, RequestSnapshot and the methods that get or restore the mirror belong to one goroutine;
+// the other methods are safe for concurrent use.
 type Client struct {
 	// ReadRevocations, if set, must bring the caller's records up to end, a cursor of the replica at baseURL.
 	// A read succeeds only if it does.
@@ -72,6 +83,8 @@ type Client struct {
 	objects   map[string][]byte
 	trust     *api.Trust
 	notices   *ledger.Notices
+	// isRestored holds from RestoreMirror until a Sync succeeds.
+	isRestored bool
 }
 
 // NewClient returns an empty mirror of replicas, each "host:port" or "https://host:port".
@@ -98,6 +111,15 @@ func (c *Client) Close() { c.http.Close() }
 // GetObjects returns the mirror by rsync URI. The next Sync modifies the map; the caller must not.
 func (c *Client) GetObjects() map[string][]byte { return c.objects }
 
+// GetMirror returns GetObjects with what RestoreMirror needs.
+func (c *Client) GetMirror() Mirror { return Mirror{c.cursor, c.sessionID, c.objects} }
+
+// RestoreMirror lets the first Sync download only the changes since mirror, whose map it takes over. That Sync
+// accepts any position, as without a mirror, and its Changes list every object, and the withdrawals since mirror.
+func (c *Client) RestoreMirror(mirror Mirror) {
+	c.cursor, c.sessionID, c.objects, c.isRestored = mirror.Cursor, mirror.SessionID, mirror.Objects, true
+}
+
 // RequestSnapshot makes the next Sync load a snapshot, from another replica if one answers.
 func (c *Client) RequestSnapshot() {
 	c.cursor.HistoryHash = ""
@@ -117,7 +139,11 @@ func (c *Client) Sync(ctx context.Context) (*Update, error) {
 		return nil, err
 	}
 	publication.ApplyChanges(c.objects, update.Changes)
-	c.cursor = Cursor{update.Attestation.Position, update.historyHash}
+	if c.isRestored {
+		withdrawals := slices.DeleteFunc(update.Changes, func(change publication.Change) bool { return len(change.Content) > 0 })
+		update.Changes, c.isRestored = append(withdrawals, publication.DiffObjects(nil, c.objects)...), false
+	}
+	c.cursor = update.GetCursor()
 	c.sessionID = update.SessionID
 	c.trust = update.Trust
 	c.notices = update.Notices
@@ -274,7 +300,7 @@ func (c *Client) verifyAttestation(header string) (attestation model.Attestation
 	if err := json.Unmarshal([]byte(header), &attestation); err != nil {
 		return attestation, fmt.Errorf("header %s: %w", HeaderAttestation, err)
 	}
-	if attestation.Position.Compare(c.cursor.Position) < 0 {
+	if attestation.Position.Compare(c.cursor.Position) < 0 && !c.isRestored {
 		return attestation, fmt.Errorf("replica position %+v is before the mirror's position %+v", attestation.Position, c.cursor.Position)
 	}
 	signer, err := c.credentials.Verify(attestation.Position.AppendSignedBytes(nil), attestation.Signature, attestation.Chain)

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -184,5 +185,29 @@ func TestTrustUpdateThatKeepsArrivingOutlastsTheTimeout(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestRestoredMirrorIsReportedOnlyWithTheNextRead(t *testing.T) {
+	const otherURI = "rsync://host/repo/as1/other.roa"
+	for _, isRolledBack := range []bool{false, true} {
+		r := startRepository(t, 1)
+		mirror := r.client.GetMirror()
+		mirror.Objects[otherURI] = []byte("other")
+		r.client.RestoreMirror(mirror)
+		expected := []publication.Change{{URI: crlURI, Content: []byte("next")}, {URI: otherURI, Content: []byte("other")}}
+		if isRolledBack {
+			r.responses <- r.newResponse(identity.RoleRepo, 4, "", "next")
+			expected = []publication.Change{{URI: otherURI, OldHash: publication.HashObject([]byte("other"))}, expected[0]}
+		} else {
+			r.responses <- r.newResponse(identity.RoleRepo, 6, "initial", "next")
+		}
+		if update := r.requireCRL("next"); !reflect.DeepEqual(update.Changes, expected) {
+			t.Errorf("changes are %+v, expected %+v", update.Changes, expected)
+		}
+		r.responses <- r.newResponse(identity.RoleRepo, 3, "", "older")
+		if _, err := r.client.Sync(t.Context()); err == nil {
+			t.Error("a later read accepted an older position")
+		}
 	}
 }
