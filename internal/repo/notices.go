@@ -46,7 +46,8 @@ func hashNotices(notices ledger.Notices) uint64 {
 
 // listPublishedRecords returns those of records whose certificate is still published.
 func listPublishedRecords(state *ledger.State, records revocation.Set) (published []*revocation.Record) {
-	for _, key := range state.ListUnarchivedKeys(func(key *ledger.Key) bool { return key.IsPublished() && records.FindRecord(key.KeyID) != nil }) {
+	hasRecord := func(key *ledger.Key) bool { return key.IsPublished() && records.FindRecord(key.KeyID) != nil }
+	for _, key := range state.ListUnarchivedKeys(hasRecord) {
 		published = append(published, records.FindRecord(key.KeyID))
 	}
 	return published
