@@ -57,6 +57,9 @@ type routerRecord struct {
 	reporterID uint64
 	isEnrolled bool
 	sequences  sequenceFilter
+	// digestedDetails has the packedReport.DetailsDigest detailsDigest. It arrived last, but need not belong to the latest report.
+	digestedDetails *api.RouterDetails
+	detailsDigest   uint64
 	// caches are the last few that have forwarded its reports.
 	caches []*cacheRecord
 	// hasForeignPeer means that the router had a foreign BGPsec peer when it was last known to run.

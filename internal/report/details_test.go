@@ -90,7 +90,8 @@ func TestSurveySumsAnswersAndLeavesNoProbe(t *testing.T) {
 					api.ProbeAnswer{Key: testProbe.Key, Wave: 5, RouteCount: routeCount, Quiescent: name == "fast"})
 			}
 			request := &cacheRequest{Reports: []packedReport{packReport(report)}, HasPush: true}
-			require.NoError(t, server.addReports(identity.Identity{ASN: 64501}, request))
+			_, addErr := server.addReports(identity.Identity{ASN: 64501}, request)
+			require.NoError(t, addErr)
 		}
 		submitReport("fast", &api.RouterDetails{RoutesPerSecond: 100}, 300)
 		submitReport("unmeasured", &api.RouterDetails{}, 500)

@@ -61,6 +61,9 @@ type forwardedReport struct {
 	reporterID uint64
 	receivedAt time.Time
 	isSent     bool
+	// detailsDigest is computeDetailsDigest, and areDetailsSent is isSent for the details, which outlast many reports.
+	detailsDigest  uint64
+	areDetailsSent bool
 	// through and listed are the summary of the answers against the list of summarizedAt.
 	through      uint64
 	listed       []api.ProbeAnswer
@@ -91,6 +94,12 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 	f.reportsMutex.Lock()
 	defer f.reportsMutex.Unlock()
 	previous := f.reports[id]
+	if previous != nil && reflect.DeepEqual(previous.report.Details, report.Details) {
+		entry.report.Details = previous.report.Details
+		entry.detailsDigest, entry.areDetailsSent = previous.detailsDigest, previous.areDetailsSent
+	} else {
+		entry.detailsDigest = computeDetailsDigest(report.Details)
+	}
 	if previous == nil || !hasSameContent(previous.report, entry.report) {
 		notify.Send(f.changed)
 	} else {
@@ -200,8 +209,12 @@ func (f *Forwarder) collectBatch() ([]packedReport, knownProbes) {
 			entry.isSent = true
 			report := entry.report
 			report.Answers = entry.listed
+			if entry.areDetailsSent && known.hasIslands() {
+				report.Details = nil
+			}
+			entry.areDetailsSent = true
 			packed := packReport(report)
-			packed.Through, packed.Age = entry.through, age
+			packed.Through, packed.Age, packed.DetailsDigest = entry.through, age, entry.detailsDigest
 			batch = append(batch, packed)
 			byteCount += packed.computeSizeBound()
 		}
@@ -229,9 +242,24 @@ func (f *Forwarder) markAllUnsent() {
 	f.reportsMutex.Lock()
 	defer f.reportsMutex.Unlock()
 	for _, entry := range f.reports {
-		entry.isSent = false
+		entry.isSent, entry.areDetailsSent = false, false
 	}
 	notify.Send(f.changed)
+}
+
+// markIncomplete queues the routers of the given elements of batch again, with their details.
+func (f *Forwarder) markIncomplete(batch []packedReport, indexes []int) {
+	f.reportsMutex.Lock()
+	defer f.reportsMutex.Unlock()
+	for _, index := range indexes {
+		if index < 0 || index >= len(batch) {
+			continue
+		}
+		if entry := f.reports[routerID{batch[index].ASN, batch[index].Router}]; entry != nil {
+			entry.isSent, entry.areDetailsSent = false, false
+			notify.Send(f.changed)
+		}
+	}
 }
 
 func (f *Forwarder) getKnownProbes() knownProbes {
@@ -247,6 +275,7 @@ func (f *Forwarder) postRequest(ctx context.Context, path string, request cacheR
 		request.AssignmentDigest = known.assignmentDigest
 	}
 	response, err := postWithFailover[probeResponse](ctx, f.options.Client, path, request, request.Wait)
+	f.markIncomplete(request.SummarizedReports, response.IncompleteIndexes)
 	if err != nil || response.Version == request.Known && response.Islands == nil {
 		return err
 	}

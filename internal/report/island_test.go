@@ -279,7 +279,8 @@ func TestEarlierCAWaitsForTheHoldoutsOfItsIslandOnly(t *testing.T) {
 	reports := []packedReport{
 		packReport(buildSessionReport("a", 1, "b")), packReport(buildSessionReport("b", 1, "a")), packReport(buildSessionReport("stopped", 1)),
 	}
-	require.NoError(t, server.addReports(identity.Identity{ASN: 64501}, &cacheRequest{Reports: reports}))
+	_, addErr := server.addReports(identity.Identity{ASN: 64501}, &cacheRequest{Reports: reports})
+	require.NoError(t, addErr)
 	server.SetIslandsEnabled(false)
 	gates := []api.GateQuery{{Signer: "a", Position: testPosition}, {Position: testPosition}, {Router: "a", Position: testPosition}}
 	response, err := server.queryGates(t.Context(), 64501, &GateRequest{Gates: gates})

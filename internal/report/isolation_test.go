@@ -37,7 +37,8 @@ func TestSessionsAreNotCountedForEachGate(t *testing.T) {
 		heartbeat.StandardClients = append(heartbeat.StandardClients, netip.AddrFrom4([4]byte{192, 0, 2, index}))
 	}
 	for index := range maxCachesPerNetwork {
-		require.NoError(t, server.addReports(identity.Identity{ASN: externalASN, Name: fmt.Sprint("cache", index)}, &heartbeat))
+		_, addErr := server.addReports(identity.Identity{ASN: externalASN, Name: fmt.Sprint("cache", index)}, &heartbeat)
+		require.NoError(t, addErr)
 	}
 	request := GateRequest{ExternalRouters: []ExternalRouter{{Name: "edge"}}, Gates: make([]api.GateQuery, MaxGateCount)}
 	allocationCount := testing.AllocsPerRun(1, func() {

@@ -165,7 +165,8 @@ func TestOneReportEndsTheLongPollsOfManyNetworks(t *testing.T) {
 		}
 		synctest.Wait()
 		report := packReport(api.RouterReport{ASN: 64501, Router: "r1", Position: testPosition})
-		assert.NoError(t, server.addReports(identity.Identity{ASN: 64501}, &cacheRequest{Reports: []packedReport{report}}))
+		_, addErr := server.addReports(identity.Identity{ASN: 64501}, &cacheRequest{Reports: []packedReport{report}})
+		assert.NoError(t, addErr)
 		group.Wait()
 	})
 }

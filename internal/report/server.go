@@ -222,48 +222,63 @@ func (s *Server) dispatchRequest(request *http.Request, caller identity.Identity
 		if err := httpapi.ReadBoundedJSON(request, caller.ASN, maxMessageBytes, &input); err != nil {
 			return nil, err
 		}
+		var incompleteIndexes []int
+		var err error
 		if path == pathSubmit {
-			if err := s.addReports(caller, &input); err != nil {
+			if incompleteIndexes, err = s.addReports(caller, &input); err != nil {
 				return nil, err
 			}
 		}
-		return s.pollProbesAfterPause(request.Context(), caller, &input)
+		response, err := s.pollProbesAfterPause(request.Context(), caller, &input)
+		response.IncompleteIndexes = incompleteIndexes
+		return response, err
 	default:
 		return nil, httpapi.Errorf(http.StatusForbidden, "role %q may not call %s", caller.Role, path)
 	}
 }
 
 // addReports stores the reports of request and the cache's heartbeat.
-func (s *Server) addReports(caller identity.Identity, request *cacheRequest) error {
+func (s *Server) addReports(caller identity.Identity, request *cacheRequest) (incompleteIndexes []int, err error) {
 	if count := len(request.StandardClients); count > maxStandardClientCount {
-		return httpapi.Errorf(http.StatusBadRequest, "request lists %d standard clients; the limit is %d", count, maxStandardClientCount)
+		return nil, httpapi.Errorf(http.StatusBadRequest, "request lists %d standard clients; the limit is %d",
+			count, maxStandardClientCount)
 	}
 	batch := slices.Concat(request.Reports, request.SummarizedReports)
 	reports := make([]api.RouterReport, len(batch))
 	for index, packed := range batch {
 		if packed.ASN != caller.ASN && !caller.IsFederation() {
-			return httpapi.Errorf(http.StatusForbidden, "%s may not report for AS%d", caller, packed.ASN)
+			return nil, httpapi.Errorf(http.StatusForbidden, "%s may not report for AS%d", caller, packed.ASN)
 		}
-		var err error
 		reports[index], err = unpackReport(packed)
 		if err != nil {
-			return httpapi.Errorf(http.StatusBadRequest, "%v", err)
+			return nil, httpapi.Errorf(http.StatusBadRequest, "%v", err)
 		}
 	}
-	return s.useAggregatorAs(caller.ASN, func(now time.Time) {
+	err = s.useAggregatorAs(caller.ASN, func(now time.Time) {
 		cache := s.aggregator.recordHeartbeat(caller, request, now)
 		for index, report := range reports {
+			id, digest := routerID{report.ASN, report.Router}, batch[index].DetailsDigest
+			if digest != 0 && report.Details == nil {
+				record := s.aggregator.routers[id]
+				if record == nil || record.detailsDigest != digest {
+					incompleteIndexes = append(incompleteIndexes, index-len(request.Reports))
+					continue
+				}
+				report.Details = record.digestedDetails
+			}
 			var summary answerSummary
 			if index >= len(request.Reports) && request.Known.Generation == s.history.version.Generation {
 				summary = answerSummary{through: batch[index].Through, listVersion: request.Known.Number}
 			}
 			s.aggregator.addSummarizedReport(report, summary, now.Add(-min(max(batch[index].Age, 0), maxReportAge)))
-			if record := s.aggregator.routers[routerID{report.ASN, report.Router}]; record != nil {
+			if record := s.aggregator.routers[id]; record != nil {
+				record.digestedDetails, record.detailsDigest = report.Details, digest
 				record.addCache(cache)
 			}
 		}
 		s.notifyGateWaiters(now)
 	})
+	return incompleteIndexes, err
 }
 
 // notifyGateWaiters follows each change of the reports. It leaves to a timer the changes

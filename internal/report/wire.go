@@ -3,8 +3,10 @@ package report
 import (
 	"cmp"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"math"
 	"net/netip"
 	"slices"
@@ -82,6 +84,8 @@ type probeResponse struct {
 	federationProbes
 	// AwaitedPositions lists, sorted, the positions that emergencies wait for in every view.
 	AwaitedPositions []model.Position `json:"purge_positions,omitempty"`
+	// IncompleteIndexes lists the cacheRequest.SummarizedReports that the leader has ignored, because it lacks their details.
+	IncompleteIndexes []int `json:"incomplete_indexes,omitempty"`
 	// HasPaused confirms cacheRequest.Pause to a cache of release 0.3.
 	HasPaused bool `json:"has_paused,omitempty"`
 }
@@ -105,6 +109,8 @@ type packedReport struct {
 	// Through and PackedUnanswered are set only in cacheRequest.SummarizedReports. See summarizeAnswers.
 	Through          uint64 `json:"through,omitempty"`
 	PackedUnanswered []byte `json:"packed_unanswered,omitempty"`
+	// DetailsDigest is computeDetailsDigest. A summarized report omits Details if this leader has had them from the cache.
+	DetailsDigest uint64 `json:"details_digest,omitempty"`
 	// Age is the time since the cache received the report.
 	Age time.Duration `json:"age_ns,omitempty"`
 }
@@ -177,6 +183,16 @@ func packReport(report api.RouterReport) packedReport {
 		*list = binary.BigEndian.AppendUint32(*list, value)
 	}
 	return packed
+}
+
+// computeDetailsDigest returns 0 only for nil.
+func computeDetailsDigest(details *api.RouterDetails) uint64 {
+	if details == nil {
+		return 0
+	}
+	digest := fnv.New64a()
+	_ = json.NewEncoder(digest).Encode(details) // The request that carries them reports an error.
+	return digest.Sum64() | 1
 }
 
 func unpackReport(packed packedReport) (api.RouterReport, error) {
@@ -284,7 +300,7 @@ func unpackRecords[T any](field string, data []byte, recordSize int, unpack func
 
 // computeSizeBound returns an upper bound of the report's size in JSON.
 func (r packedReport) computeSizeBound() int {
-	size := 400 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers) + 2*len(r.PackedUnanswered)
+	size := 440 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers) + 2*len(r.PackedUnanswered)
 	if r.Details != nil {
 		size += (3+len(r.Details.StalledPeers))*(100+6*api.MaxReportedPeerNameLength) + 23*countPeers(r.Details)
 	}
