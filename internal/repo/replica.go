@@ -59,6 +59,8 @@ type replica struct {
 	usages          usageCache
 	rates           writeRates
 	presence        caPresence
+	sharedReads     readScheduler
+	reportStream    reportStream
 	isDiskFailing   atomic.Bool
 	// isUpgradeLost means that a client has data of a later format version than the repository has.
 	isUpgradeLost atomic.Bool

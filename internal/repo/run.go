@@ -47,7 +47,7 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 	})
 	err := process.Run(ctx, r.runLoop, r.transport.runSenders, r.monitorAlarms, r.followTrust, r.upgradeFormat,
 		r.monitorQuorum, r.storeReportedFacts, r.followClocks, r.runRestoration,
-		r.revocations.Run, r.deriveRevocations, r.runRevocationImport)
+		r.revocations.Run, r.deriveRevocations, r.closeReportStream, r.runRevocationImport)
 	return errors.Join(err, r.storage.Close())
 }
 
@@ -59,6 +59,7 @@ func (r *replica) registerRoutes(mux *httpapi.Mux) {
 	r.revocations.RegisterRoutes(mux)
 	httpapi.HandleQuery(mux, "GET "+api.PathRepoStatus, httpapi.AllowAnyNetwork(), r.serveStatus)
 	mux.Handle("POST "+pathMessages, httpapi.AllowFederation(identity.RoleRepo), errorHandler(r.transport.receiveBatch))
+	mux.Handle("POST "+pathReportStream, httpapi.AllowFederation(identity.RoleRepo), errorHandler(r.serveReportStream))
 	for _, path := range report.Paths {
 		mux.Handle("POST "+path, httpapi.AllowAnyNetwork(), errorHandler(r.serveReport))
 	}

@@ -144,7 +144,10 @@ func (s *state) listAnchorCertificates() (certificates []*x509.Certificate) {
 
 // readLedger is readConfirmed for a repository that has a ledger.
 func (r *replica) readLedger(ctx context.Context) (*state, error) {
-	view, err := r.readConfirmed(ctx)
+	return requireLedger(r.readConfirmed(ctx))
+}
+
+func requireLedger(view *replicaView, err error) (*state, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -174,10 +177,12 @@ func (r *replica) readLedgerPage(request *http.Request, read api.LedgerRead) (pa
 	if caller := httpapi.GetCaller(request); caller.Role == identity.RoleCA {
 		defer r.presence.trackRead(request.Context(), caller.ASN)()
 	}
-	if read.WaitSeconds > 0 {
-		r.waitForEntry(request.Context(), read)
-	}
-	current, err := r.readLedger(request.Context())
+	unread := read.Query
+	current, err := requireLedger(r.readAfterLongPoll(request.Context(), convertSeconds(read.WaitSeconds), func(current *state) bool {
+		entries, next := current.Ledger.ListEntries(unread, 1)
+		unread.After = max(unread.After, next)
+		return len(entries) > 0 || !current.hasLedger() || current.Position.Epoch != read.Epoch
+	}))
 	if errors.Is(err, errNoLedger) && read.Epoch != 0 {
 		r.isUpgradeLost.Store(true)
 	}
@@ -187,17 +192,6 @@ func (r *replica) readLedgerPage(request *http.Request, read api.LedgerRead) (pa
 	page = api.LedgerPage{Epoch: current.Position.Epoch, Position: current.Ledger.GetPosition(), Time: r.clock.GetTime()}
 	page.Entries, page.Next = current.Ledger.ListEntries(read.Query, min(max(read.Limit, 0), api.MaxLedgerPageLength))
 	return page, nil
-}
-
-// waitForEntry returns early on a replica that has lost its quorum, so that the client moves to another.
-func (r *replica) waitForEntry(ctx context.Context, read api.LedgerRead) {
-	ctx, cancel := limitLongPoll(ctx, read.WaitSeconds)
-	defer cancel()
-	_, _ = r.waitForView(ctx, func(view *replicaView) bool { // A timeout is a normal result.
-		entries, next := view.state.Ledger.ListEntries(read.Query, 1)
-		read.After = max(read.After, next)
-		return len(entries) > 0 || !hasLeader(view) || !view.state.hasLedger() || view.state.Position.Epoch != read.Epoch
-	})
 }
 
 // serveLedgerSummary answers with gob, because JSON would take most of a report's time.

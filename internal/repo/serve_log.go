@@ -2,7 +2,6 @@ package repo
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/publication"
-	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
 var errNoLogs = httpapi.Errorf(http.StatusNotImplemented, "the authority logs start once every replica runs this release")
@@ -39,22 +37,13 @@ func checkLogHolder(request *http.Request, id authority.ID) error {
 	return nil
 }
 
-func limitLongPoll(ctx context.Context, waitSeconds float64) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, time.Duration(min(waitSeconds, rrdp.MaxWait.Seconds())*float64(time.Second)))
-}
-
 func (r *replica) readLog(request *http.Request, read api.LogRead) (api.LogPage, error) {
 	if err := checkLogHolder(request, read.Log); err != nil {
 		return api.LogPage{}, err
 	}
-	if read.WaitSeconds > 0 {
-		ctx, cancel := limitLongPoll(request.Context(), read.WaitSeconds)
-		defer cancel()
-		_, _ = r.waitForView(ctx, func(view *replicaView) bool { // A timeout is a normal result.
-			return !hasLeader(view) || !read.IsCurrent(view.state.getLog(read.Log).Chain, view.state.Position.Epoch)
-		})
-	}
-	view, err := r.readConfirmed(request.Context())
+	view, err := r.readAfterLongPoll(request.Context(), convertSeconds(read.WaitSeconds), func(current *state) bool {
+		return !read.IsCurrent(current.getLog(read.Log).Chain, current.Position.Epoch)
+	})
 	if err != nil {
 		return api.LogPage{}, err
 	}

@@ -51,7 +51,12 @@ func (r *replica) serveReport(writer http.ResponseWriter, request *http.Request)
 			r.reports.Serve(writer, request, caller)
 			return nil
 		}
-		err = r.forwardReport(writer, request, view, body)
+		// A leader of release 0.3 has no stream.
+		if caller.Role == identity.RoleCache && len(body) <= maxStreamedReportBytes && view.state.hasAuthorityLogs() {
+			err = r.streamReport(writer, request, caller, view, body)
+		} else {
+			err = r.forwardReport(writer, request, view, body)
+		}
 		if err == nil {
 			return nil
 		}

@@ -1,7 +1,6 @@
 package repo
 
 import (
-	"context"
 	"encoding/base64"
 	"encoding/json"
 	"encoding/xml"
@@ -227,13 +226,10 @@ func (s *rrdpServer) waitForChange(request *http.Request) (model.Position, error
 	if err != nil {
 		return model.Position{}, httpapi.Errorf(http.StatusBadRequest, "timeout: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), min(timeout, rrdp.MaxWait))
-	defer cancel()
 	after := rrdp.ParseCursor(query).Position
-	_, _ = s.replica.waitForView(ctx, func(view *replicaView) bool { // A timeout is a normal result.
-		return !hasLeader(view) || view.state.Position.Compare(after) > 0
+	view, err := s.replica.readAfterLongPoll(request.Context(), timeout, func(current *state) bool {
+		return current.Position.Compare(after) > 0
 	})
-	view, err := s.replica.readConfirmed(request.Context())
 	if err != nil {
 		return model.Position{}, err
 	}

@@ -1,0 +1,72 @@
+package repo
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/rpki/rrdp"
+)
+
+// The long-polls that time out within one cycle divided by sharedReadsPerCycle share a confirmed read. A round of
+// heartbeats for each would be most of an idle leader's work. The delay is an eighth of a client's hedge delay.
+const (
+	sharedReadsPerCycle = 120
+	maxSharedReadDelay  = 375 * time.Millisecond
+)
+
+// sharedRead is one call of readConfirmed. done closes once view and err are set.
+type sharedRead struct {
+	done chan struct{}
+	view *replicaView
+	err  error
+}
+
+// readScheduler holds the sharedRead that has not started yet, if any.
+type readScheduler struct {
+	mutex sync.Mutex
+	next  *sharedRead
+}
+
+// joinSharedRead returns a read that starts after this call.
+func (r *replica) joinSharedRead() *sharedRead {
+	scheduler := &r.sharedReads
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	if scheduler.next == nil {
+		read := &sharedRead{done: make(chan struct{})}
+		scheduler.next = read
+		time.AfterFunc(min(time.Duration(r.cycle)/sharedReadsPerCycle, maxSharedReadDelay), func() {
+			scheduler.mutex.Lock()
+			scheduler.next = nil
+			scheduler.mutex.Unlock()
+			read.view, read.err = r.readConfirmed(context.Background()) // It has a timeout.
+			close(read.done)
+		})
+	}
+	return scheduler.next
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(min(seconds, rrdp.MaxWait.Seconds()) * float64(time.Second))
+}
+
+// readAfterLongPoll is readConfirmed once hasNews accepts a state, or wait has passed. It ends early on a replica
+// that has lost its quorum, so that the client moves to another.
+func (r *replica) readAfterLongPoll(ctx context.Context, wait time.Duration, hasNews func(*state) bool) (*replicaView, error) {
+	timeout := time.NewTimer(min(wait, rrdp.MaxWait))
+	defer timeout.Stop()
+	read := &sharedRead{}
+	for view := r.view.Load(); wait > 0 && hasLeader(view) && !hasNews(view.state); view = r.view.Load() {
+		select {
+		case <-view.replaced:
+		case <-timeout.C:
+			read = r.joinSharedRead()
+		case <-read.done:
+			return read.view, read.err
+		case <-ctx.Done():
+			return nil, r.explainUnavailability()
+		}
+	}
+	return r.readConfirmed(ctx)
+}
