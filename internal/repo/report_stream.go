@@ -16,8 +16,8 @@ import (
 	"pathseal.example/pathseal/internal/repo/multiplex"
 )
 
-// A follower passes the report requests of all its caches to the leader over one stream. The label of a request is its path,
-// the caller's ASN and the caller's name, separated by spaces. That of a response is its HTTP status.
+// A follower passes the report requests of all its clients to the leader over one stream. The label of a request is its path
+// and the caller's ASN, role and name, separated by spaces. That of a response is its HTTP status.
 const (
 	pathReportStream = "/v1/replicas/reports"
 	// A larger request gets its own connection, so that it delays no other.
@@ -62,15 +62,15 @@ func (r *replica) closeReportStream(ctx context.Context) error {
 	return nil
 }
 
-// streamReport is forwardReport for a cache.
+// streamReport is forwardReport for a request that need not be cancelled at the leader.
 func (r *replica) streamReport(writer http.ResponseWriter, request *http.Request, caller identity.Identity, view *replicaView,
 	body []byte,
 ) error {
-	label := request.URL.Path + " " + strconv.FormatUint(uint64(caller.ASN), 10) + " " + caller.Name
+	label := strings.Join([]string{request.URL.Path, strconv.FormatUint(uint64(caller.ASN), 10), string(caller.Role), caller.Name}, " ")
 	message := multiplex.Message{Label: label, Body: body}
 	response, err := r.getReportStream(view).Call(request.Context(), message)
 	if err != nil && view.leadership.Err() == nil && request.Context().Err() == nil {
-		// One broken connection must not send all caches to other replicas at once.
+		// One broken connection must not send all clients to other replicas at once.
 		response, err = r.getReportStream(view).Call(request.Context(), message)
 	}
 	if err != nil {
@@ -103,7 +103,8 @@ func (r *replica) serveReportStream(writer http.ResponseWriter, request *http.Re
 
 func (r *replica) answerStreamedReport(ctx context.Context, message multiplex.Message) multiplex.Message {
 	path, remainder, _ := strings.Cut(message.Label, " ")
-	asnText, name, _ := strings.Cut(remainder, " ")
+	asnText, remainder, _ := strings.Cut(remainder, " ")
+	role, name, _ := strings.Cut(remainder, " ")
 	asn, err := strconv.ParseUint(asnText, 10, 32)
 	if err == nil {
 		err = r.view.Load().state.checkNotRevoked(uint32(asn))
@@ -113,7 +114,7 @@ func (r *replica) answerStreamedReport(ctx context.Context, message multiplex.Me
 		httpapi.WriteError(&response, err)
 	} else {
 		request := http.Request{URL: &url.URL{Path: path}, Body: io.NopCloser(bytes.NewReader(message.Body))}
-		r.reports.Serve(&response, request.WithContext(ctx), identity.Identity{ASN: uint32(asn), Role: identity.RoleCache, Name: name})
+		r.reports.Serve(&response, request.WithContext(ctx), identity.Identity{ASN: uint32(asn), Role: identity.Role(role), Name: name})
 	}
 	return multiplex.Message{Label: strconv.Itoa(response.status), Body: response.Bytes()}
 }

@@ -10,6 +10,7 @@ import (
 
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/report"
 )
 
 const (
@@ -52,7 +53,7 @@ func (r *replica) serveReport(writer http.ResponseWriter, request *http.Request)
 			return nil
 		}
 		// A leader of release 0.3 has no stream.
-		if caller.Role == identity.RoleCache && len(body) <= maxStreamedReportBytes && view.state.hasAuthorityLogs() {
+		if !report.NeedsCancellation(request.URL.Path) && len(body) <= maxStreamedReportBytes && view.state.hasAuthorityLogs() {
 			err = r.streamReport(writer, request, caller, view, body)
 		} else {
 			err = r.forwardReport(writer, request, view, body)

@@ -30,7 +30,7 @@ const (
 	targetBatchBytes        = 1 << 20
 	// transferTimePerByte extends the timeout of a large request, as for a link of 1 MB/s.
 	transferTimePerByte = time.Microsecond
-	// maxIdleConnectionCount lets every CA's forwarded long-poll reuse its connection to the leader.
+	// maxIdleConnectionCount lets every long-poll that is forwarded without a reportStream reuse its connection.
 	maxIdleConnectionCount = 2048
 )
 

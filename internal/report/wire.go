@@ -27,6 +27,9 @@ const (
 // Paths lists the paths that Server.Serve answers. All take POST.
 var Paths = []string{pathSubmit, pathProbes, pathGates, pathSurvey}
 
+// NeedsCancellation reports whether a request for one of Paths must end with its caller. A survey probes routers while it runs.
+func NeedsCancellation(path string) bool { return path == pathSurvey }
+
 const (
 	// maxMessageBytes bounds every request and response body.
 	maxMessageBytes = 8 << 20
