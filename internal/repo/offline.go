@@ -162,6 +162,11 @@ func replayLog(disk consensus.DiskState) (*state, error) {
 	if err != nil {
 		return nil, err
 	}
+	return replayCommands(current, disk)
+}
+
+// replayCommands is replayLog for a caller that has decoded the snapshot of disk as current.
+func replayCommands(current *state, disk consensus.DiskState) (*state, error) {
 	for _, data := range disk.ListCommands() {
 		decoded, err := decodeRecord[command](data)
 		if err != nil {

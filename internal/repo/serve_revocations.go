@@ -24,7 +24,8 @@ func (r *replica) openRevocations(directory string, disk consensus.DiskState) er
 	if err != nil {
 		return err
 	}
-	r.replayStartState.Store(new(sync.OnceValues(func() (*state, error) { return replayLog(disk) })))
+	snapshot := r.state
+	r.replayStartState.Store(new(sync.OnceValues(func() (*state, error) { return replayCommands(snapshot, disk) })))
 	r.revocations = revocations.NewServer(store, revocations.Options{
 		Credentials: r.process.Credentials, Client: r.transport.client, Timeout: 3 * r.electionTimeout,
 		ListPeers: r.listPeers, GetPosition: r.getServedPosition,
