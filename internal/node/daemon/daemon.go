@@ -220,7 +220,7 @@ func (d *Daemon) startServers(ctx context.Context, group *errgroup.Group) error 
 		if err != nil {
 			return fmt.Errorf("api_listen: %w", err)
 		}
-		tlsListener := tls.NewListener(listener, d.Credentials.NewServerConfig(false))
+		tlsListener := tls.NewListener(httpapi.QueueHandshakes(listener), d.Credentials.NewServerConfig(false))
 		group.Go(func() error {
 			return httpapi.ServeWithLimit(ctx, tlsListener, d.Mux, d.Logger, d.Descriptors.GetRemainder())
 		})

@@ -44,6 +44,11 @@ func newConnectionLimiter(maxCount int) *connectionLimiter {
 // observeState is an http.Server.ConnState.
 func (l *connectionLimiter) observeState(connection net.Conn, state http.ConnState) {
 	secured, isTLS := connection.(*tls.Conn)
+	if isTLS && state != http.StateNew {
+		if queued, isQueued := secured.NetConn().(*queuedConnection); isQueued {
+			queued.leaveQueue()
+		}
+	}
 	if state == http.StateIdle || state == http.StateActive && (!isTLS || len(secured.ConnectionState().PeerCertificates) == 0) {
 		return
 	}
