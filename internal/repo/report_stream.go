@@ -22,6 +22,8 @@ const (
 	pathReportStream = "/v1/replicas/reports"
 	// A larger request gets its own connection, so that it delays no other.
 	maxStreamedReportBytes = 64 << 10
+	// reportStreamTimeout does not shrink with the cycle: clients hedge on their own, and a slow leader must not lose its streams.
+	reportStreamTimeout = 2 * maxElectionTimeout
 )
 
 // reportStream is a follower's stream to its leader.
@@ -42,7 +44,7 @@ func (r *replica) getReportStream(view *replicaView) *multiplex.Client {
 		openStream := func(ctx context.Context, body io.Reader) (io.ReadCloser, error) {
 			return r.transport.client.Stream(ctx, http.MethodPost, address+pathReportStream, body)
 		}
-		stream.leadership, stream.client = view.leadership, multiplex.Dial(view.leadership, r.transport.computeTimeout(0), openStream)
+		stream.leadership, stream.client = view.leadership, multiplex.Dial(view.leadership, reportStreamTimeout, openStream)
 	}
 	if stream.isClosed {
 		stream.client.Close()
@@ -96,7 +98,7 @@ func (r *replica) serveReportStream(writer http.ResponseWriter, request *http.Re
 	}
 	err := checkFollower()
 	if err == nil {
-		multiplex.Serve(writer, request, r.transport.computeTimeout(0), checkFollower, r.answerStreamedReport)
+		multiplex.Serve(writer, request, reportStreamTimeout, checkFollower, r.answerStreamedReport)
 	}
 	return err
 }
