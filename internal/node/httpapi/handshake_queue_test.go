@@ -26,8 +26,12 @@ func TestOnlyNewConnectionsWaitForHandshakesAndNoneKeepsItsSlot(t *testing.T) {
 	HandleQuery(mux, "GET /", AllowPublic, func(*http.Request) (int, error) { return 0, nil })
 	var server sync.WaitGroup
 	t.Cleanup(server.Wait)
-	server.Go(func() { _ = Serve(t.Context(), tls.NewListener(listener, credentials.NewServerConfig(false)), mux, slog.Default()) })
-	newClient := func() *Client { return NewClient(federation.IssueCredentials(1, identity.RoleCache, "cache"), identity.AcceptAny) }
+	server.Go(func() {
+		_ = Serve(t.Context(), tls.NewListener(listener, credentials.NewServerConfig(false)), mux, slog.Default())
+	})
+	newClient := func() *Client {
+		return NewClient(federation.IssueCredentials(1, identity.RoleCache, "cache"), identity.AcceptAny)
+	}
 
 	// A client stalls inside its first record, another sends no TLS, and a third stays connected.
 	for range runtime.GOMAXPROCS(0) + 1 {
