@@ -68,7 +68,7 @@ func (r *replica) storeReportedFacts(ctx context.Context) error {
 // reported. No other router can tell whether such a router still runs, so a silent one stays in the gates.
 func (r *replica) storeForeignPeers(ctx context.Context, view *replicaView) {
 	if reporterIDs, err := r.reports.ListForeignPeerRouters(); err == nil && !slices.Equal(reporterIDs, view.state.ForeignPeerRouters) {
-		_, _ = r.proposeCommand(ctx, view, &command{ForeignPeers: &foreignPeersCommand{reporterIDs}})
+		_, _ = r.proposeCommand(ctx, view, &command{ForeignPeers: &foreignPeersCommand{reporterIDs}}, nil)
 	}
 }
 
@@ -87,6 +87,6 @@ func (r *replica) storeResumedKeys(ctx context.Context, view *replicaView) {
 	}
 	writer := ledger.Writer{Identity: ledger.WriterRepository, IsCA: true}
 	if admitted, _ := view.state.admitEntries(writer, r.clock.GetTime(), entries...); admitted != nil {
-		_, _ = r.proposeCommand(ctx, view, &command{Lease: view.state.getPublisher(0).Lease.ID, Ledger: admitted})
+		_, _ = r.proposeCommand(ctx, view, &command{Lease: view.state.getPublisher(0).Lease.ID, Ledger: admitted}, nil)
 	}
 }

@@ -72,7 +72,8 @@ type replica struct {
 	// replayStartState returns the state after the whole log at the start. It is nil once the replica has had a leader.
 	replayStartState atomic.Pointer[func() (*state, error)]
 	// proposals maps a command's RequestID to the chan bool that receives whether it was applied.
-	proposals sync.Map
+	proposals     sync.Map
+	proposalQueue proposalQueue
 
 	// The goroutine of runLoop owns the remaining fields.
 	node          *consensus.Node

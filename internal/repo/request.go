@@ -87,6 +87,8 @@ func (r *replica) monitorQuorum(ctx context.Context) error {
 // if there is nothing to do. It starts again after a conflicting write or a lost proposal.
 // It returns a state in which the command is in effect.
 func (r *replica) commitCommand(ctx context.Context, buildCommand func(*state) (*command, error)) (*state, error) {
+	var slot proposalSlot
+	defer func() { slot.release() }()
 	for mayBeApplied := false; ; {
 		view, err := r.readConfirmed(ctx)
 		if err != nil {
@@ -101,7 +103,17 @@ func (r *replica) commitCommand(ctx context.Context, buildCommand func(*state) (
 		} else if proposal == nil || err != nil {
 			return view.state, err
 		}
-		switch isApplied, err := r.proposeCommand(ctx, view, proposal); {
+		if slot == nil {
+			var hasWaited bool
+			if slot, hasWaited = r.proposalQueue.acquireSlot(ctx, proposal.classifyWrite()); slot == nil {
+				return nil, r.explainUnavailability()
+			} else if hasWaited {
+				continue // Another replica may have committed the same request meanwhile.
+			}
+		}
+		isApplied, err := r.proposeCommand(ctx, view, proposal, slot)
+		slot = nil
+		switch {
 		case errors.Is(err, errOutcomeUnknown):
 			mayBeApplied = true
 		case err != nil:
@@ -121,28 +133,42 @@ func (r *replica) getStateInEpoch(epoch uint64) (*state, error) {
 }
 
 // proposeCommand returns false if proposal has committed without effect.
-func (r *replica) proposeCommand(ctx context.Context, view *replicaView, proposal *command) (isApplied bool, err error) {
-	proposal.RequestID = rand.Uint64()
-	proposal.Epoch = view.state.Position.Epoch
+// It releases slot, which may be nil, once the proposal has left Raft, even if that is after the end of ctx.
+func (r *replica) proposeCommand(ctx context.Context, view *replicaView, proposal *command, slot proposalSlot) (isApplied bool, err error) {
+	requestID, result := rand.Uint64(), make(chan bool, 1)
+	proposal.RequestID, proposal.Epoch = requestID, view.state.Position.Epoch
+	finish := func() {
+		r.proposals.Delete(requestID)
+		slot.release()
+	}
 	data, err := encodeRecord(proposal)
+	if err == nil {
+		r.proposals.Store(requestID, result)
+		// A refused proposal is handled like a lost one.
+		err = r.submitEvent(ctx, func() { _ = r.node.ProposeCommand(data) })
+	}
 	if err != nil {
+		finish()
 		return false, err
 	}
-	result := make(chan bool, 1)
-	r.proposals.Store(proposal.RequestID, result)
-	defer r.proposals.Delete(proposal.RequestID)
-	// A refused proposal is handled like a lost one.
-	if err := r.submitEvent(ctx, func() { _ = r.node.ProposeCommand(data) }); err != nil {
-		return false, err
-	}
+	timeout := time.After(r.transport.computeTimeout(len(data)))
 	select {
 	case isApplied = <-result:
 	case <-view.leadership.Done():
 		err = errOutcomeUnknown
-	case <-time.After(r.transport.computeTimeout(len(data))):
+	case <-timeout:
 		err = errOutcomeUnknown
 	case <-ctx.Done():
-		err = r.explainUnavailability()
+		go func() {
+			defer finish()
+			select {
+			case <-result:
+			case <-view.leadership.Done():
+			case <-timeout:
+			}
+		}()
+		return false, r.explainUnavailability()
 	}
+	finish()
 	return isApplied, err
 }

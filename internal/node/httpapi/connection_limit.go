@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 // maxParallelHandshakes is how many anonymous connections an address may have without losing one before an older one of another address.
@@ -19,6 +21,8 @@ type connectionLimiter struct {
 	mutex sync.Mutex
 	// A connection is anonymous until it sends a request under a client certificate, which the handshake has verified.
 	anonymous, authenticated connectionSet
+	// replicas is never evicted. Their addresses have the most connections, and Raft needs those.
+	replicas connectionSet
 }
 
 type connectionSet struct {
@@ -37,6 +41,7 @@ func newConnectionLimiter(maxCount int) *connectionLimiter {
 	return &connectionLimiter{
 		maxCount:      maxCount,
 		anonymous:     connectionSet{connectionsByHost: map[string][]trackedConnection{}},
+		replicas:      connectionSet{connectionsByHost: map[string][]trackedConnection{}},
 		authenticated: connectionSet{connectionsByHost: map[string][]trackedConnection{}},
 	}
 }
@@ -62,20 +67,30 @@ func (l *connectionLimiter) observeState(connection net.Conn, state http.ConnSta
 	case http.StateNew:
 		l.anonymous.addConnection(host, connection)
 		switch {
-		case l.anonymous.count+l.authenticated.count <= l.maxCount:
+		case l.anonymous.count+l.authenticated.count+l.replicas.count <= l.maxCount:
 		case l.anonymous.count > l.maxCount/4: // That quarter lets new clients complete their handshakes.
 			l.anonymous.evictConnection(maxParallelHandshakes)
 		default:
 			l.authenticated.evictConnection(1)
 		}
 	case http.StateActive:
-		if l.anonymous.removeConnection(host, connection) {
+		switch {
+		case !l.anonymous.removeConnection(host, connection):
+		case isReplica(secured) && l.replicas.count < l.maxCount/8:
+			l.replicas.addConnection(host, connection)
+		default:
 			l.authenticated.addConnection(host, connection)
 		}
 	default:
 		l.anonymous.removeConnection(host, connection)
 		l.authenticated.removeConnection(host, connection)
+		l.replicas.removeConnection(host, connection)
 	}
+}
+
+func isReplica(connection *tls.Conn) bool {
+	peer, _ := identity.FromConnection(connection.ConnectionState())
+	return peer.Role == identity.RoleRepo
 }
 
 func (s *connectionSet) addConnection(host string, connection net.Conn) {

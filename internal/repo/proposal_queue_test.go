@@ -1,0 +1,43 @@
+package repo
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/node/daemon"
+)
+
+func TestAbandonedProposalsHoldTheirClassButNoRevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &replica{process: &daemon.Daemon{}, electionTimeout: time.Minute, events: make(chan func(), eventQueueLength)}
+		r.transport = &transport{replica: r}
+		r.transport.replicas.Store(new([]ReplicaConfig))
+		leadership, endLeadership := context.WithCancel(t.Context())
+		defer endLeadership()
+		view := &replicaView{state: &state{}, leadership: leadership}
+		r.view.Store(view)
+		acquireSlot := func(class writeClass) proposalSlot {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			slot, _ := r.proposalQueue.acquireSlot(ctx, class)
+			return slot
+		}
+		for range maxProposalsPerClass {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			_, err := r.proposeCommand(ctx, view, &command{}, acquireSlot(classPublication))
+			cancel()
+			require.Error(t, err)
+		}
+		require.Nil(t, acquireSlot(classPublication), "the proposals are still in Raft")
+		require.NotNil(t, acquireSlot(classUnlimited))
+		require.NotNil(t, acquireSlot(classLease))
+		endLeadership()
+		for range maxProposalsPerClass {
+			require.NotNil(t, acquireSlot(classPublication))
+		}
+	})
+}
