@@ -47,6 +47,9 @@ func (o *Order) FormatEmergencyID(router string) string { return o.ID + "-" + ro
 // HasEmergency reports whether id is a result of FormatEmergencyID.
 func (o *Order) HasEmergency(id string) bool { return strings.HasPrefix(id, o.ID+"-") }
 
+// IsOrdered reports whether the ID of e is a result of FormatEmergencyID.
+func (e *Emergency) IsOrdered() bool { return strings.HasSuffix(e.ID, "-"+e.Router) }
+
 func validateOrder(entry *Entry) *Refusal {
 	switch {
 	case entry.Kind != KindReplacementOrdered && len(entry.Members) > 0:

@@ -53,6 +53,9 @@ func listEmergencies(summary *ledger.Summary) []*Entry {
 	rollovers := map[memberRouter][]rollover{}
 	for index := range summary.Emergencies {
 		emergency := &summary.Emergencies[index]
+		if startsAfterRevocation(emergency, keys[memberKey{emergency.Member, emergency.SKI}]) {
+			continue
+		}
 		entry := describeRollover(emergency, keys[memberKey{emergency.Member, emergency.SKI}], members[emergency.Member], summary.Time)
 		router := memberRouter{emergency.Member, emergency.Router}
 		rollovers[router] = append(rollovers[router], rollover{emergency, entry})
@@ -82,6 +85,13 @@ func listEmergencies(summary *ledger.Summary) []*Entry {
 	entries = append(entries, listPendingKeys(summary, rollovers)...)
 	slices.SortStableFunc(entries, func(left, right *Entry) int { return left.StartedAt.Compare(right.StartedAt) })
 	return entries
+}
+
+// startsAfterRevocation reports whether emergency is part of an order and was requested after the emergency revocation of key, which
+// may be nil. A late CA can read the order before the trust anchor's revocations. Those have their own rows, and an earlier end.
+func startsAfterRevocation(emergency *ledger.Emergency, key *ledger.Key) bool {
+	return emergency.IsOrdered() && key != nil && key.Cause == ledger.CauseEmergency && key.Revocation.Position < emergency.Request.Position &&
+		key.Revocation.At.Before(emergency.Request.At) && key.Revocation.SuspectedAt.Equal(emergency.GetStart())
 }
 
 // listPendingKeys returns a row for each key that a federation-wide emergency has left, unless a rollover of its router has one.
