@@ -10,6 +10,10 @@ import (
 // maxExceptionCount bounds the answers that a summary lists up to its watermark, and those that it lists beyond it.
 const maxExceptionCount = 64
 
+// maxRepeatCount bounds, apart from those, the answers of zero that ask for another wave. A restarted router gives one for every probe,
+// and no gate starts its next wave without it, so this is how many keys can finish per wave. See journal/continental.md.
+const maxRepeatCount = 1024
+
 // unansweredRouteCount marks, among the answers of a summary, a probe that the router has not answered.
 const unansweredRouteCount = -1
 
@@ -60,11 +64,13 @@ func hasPassed(probe api.Probe, answer api.ProbeAnswer) bool {
 // whose length does not depend on the number of probes. If the list overflows, the remaining probes count as unanswered until earlier
 // ones have drained.
 func summarizeAnswers(probes []addressedProbe, answers []api.ProbeAnswer) (through uint64, listed []api.ProbeAnswer) {
-	var coveredCount, exceptionCount int
+	var coveredCount, exceptionCount, repeatCount int
 	for index, probe := range probes {
 		answer, isAnswered := findAnswer(answers, probe.Probe)
 		if !hasPassed(probe.Probe, answer) {
-			if len(listed) == maxExceptionCount {
+			if answer.RouteCount == 0 && repeatCount < maxRepeatCount {
+				repeatCount++
+			} else if len(listed)-repeatCount == maxExceptionCount {
 				break
 			}
 			listed = append(listed, answer)
