@@ -55,7 +55,8 @@ func TestSummaryIsBoundedAndNeverChangesAnAnswer(t *testing.T) {
 		}
 		answers = normalizeAnswers(answers)
 		through, listed := summarizeAnswers(probes, answers)
-		require.LessOrEqual(t, len(listed), 2*maxExceptionCount)
+		repeats := slices.DeleteFunc(slices.Clone(listed), func(a api.ProbeAnswer) bool { return a.RouteCount != 0 || a.Quiescent })
+		require.LessOrEqual(t, len(listed)-len(repeats), 2*maxExceptionCount)
 		report, err := unpackReport(packReport(api.RouterReport{Answers: listed}))
 		require.NoError(t, err)
 		state := routerState{report: api.RouterReport{Answers: normalizeAnswers(report.Answers)}, summary: answerSummary{through: through}}
@@ -68,6 +69,19 @@ func TestSummaryIsBoundedAndNeverChangesAnAnswer(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSummaryOfARestartedRouterLetsManyGatesStartTheirNextWave(t *testing.T) {
+	var probes []addressedProbe
+	var answers []api.ProbeAnswer
+	for number := uint64(1); number <= MaxProbeCount; number++ {
+		probes = append(probes, addressedProbe{Probe: api.Probe{Key: testProbe.Key, Wave: number, PreviousWave: 1}, number: number})
+		answers = append(answers, api.ProbeAnswer{Key: testProbe.Key, Wave: number})
+	}
+	through, listed := summarizeAnswers(probes, answers)
+	require.GreaterOrEqual(t, through, uint64(1024))
+	require.LessOrEqual(t, len(listed), maxRepeatCount+2*maxExceptionCount)
+	require.Equal(t, answers[:len(listed)], listed)
 }
 
 func TestEveryVersionOfTheProbesDecodes(t *testing.T) {
