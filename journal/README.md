@@ -14,6 +14,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [packed-signatures](packed-signatures.md) | One signature per hop for up to 256 prefixes | The worst key's storm: 5.2 s to about 1 s; the entry has each step |
 | [packed-fan-out](packed-fan-out.md) | Re-signs by set, from plans that sessions share | Dequeue: about 120 ns per route to 50 |
 | [packed-table](packed-table.md) | Prefetching per transaction, and a cache of attestations | Commit of a re-sign: 72 ns per route to 37 |
+| [router-memory](router-memory.md) | Cumulative attestations, key tables by rate, and compaction | An aged signing router: 197 MB to 99 |
 | [single-updates](single-updates.md) | The committing goroutine signs and writes a small update | About a quarter less CPU time for each update |
 | [update-path](update-path.md) | The transition log's unwritten records are in shared memory; recent changes precede a table; kernel routes are written once | A quarter less CPU time for each update in a lab |
 | [output-queue](output-queue.md) | An egress queue without I/O; an export change sends only what differs | Denying one of 300 routes: 300 UPDATEs to one withdrawal |

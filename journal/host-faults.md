@@ -29,4 +29,4 @@ The first test now pauses two routers until it has compared such a state, and th
 | Cores for ordinary updates | 10.0, 11.7, 10.9 | 10.7, 10.8, 10.9 |
 | RSS, GB | 4.65, 4.65, 4.64 | 4.70, 4.85, 4.90 |
 
-Only the rise of the RSS exceeds the noise. Its cause was not traced.
+Only the rise of the RSS exceeds the noise. [router-memory](router-memory.md) has what was found.
