@@ -135,7 +135,7 @@ func (s *State) ListPendingOrders(member uint32, isSelected func(*Order) bool) (
 		if !isSelected(&order) {
 			continue
 		}
-		keys := s.ListKeys(func(key *Key) bool {
+		keys := s.ListUnarchivedKeys(func(key *Key) bool {
 			return (member == 0 || key.Member == member) && key.IsPublished() && !key.IsRevoked() && key.ExpiresAt.After(order.Request.At) &&
 				s.CoversKey(&order, key)
 		})
