@@ -144,3 +144,19 @@ cores instead of 24. A sweep on that hardware, 300,000 prefixes, fresh table, se
 
 The chosen setting has the best median time of those whose p99 stays within 25 ms of idle. These runs selected it, so they are not
 an independent measurement, and it was not timed with IFMA.
+
+## Per-route work after merged attestations
+
+CPU profiles of all routers in `bench storm --churn-rate 10` with packed routes, no batch signatures and IFMA, on a loaded machine, one run each:
+
+| Share of the samples | 950,000 prefixes, before [merging](router-memory.md) | 500,000 prefixes, with it |
+|---|---|---|
+| Verifying | 23% | 29% |
+| Committing: prefetching, collecting and moving routes | 27% | 18% |
+| Dequeuing | 12% | 12% |
+| Signing and encoding | 7% | 7% |
+| Reading and parsing | 8% | 6% |
+| The scheduler | 8% | 10% |
+
+Commit and dequeue still visit every route: a group knows neither its members nor which of them are selected, and the output queue holds prefixes. With one group per
+set and path, a bitmap of each in the group would cost 1.5 MB a router, where it would have cost 13 MB before. That redesign is not built. It can save at most 30%.
