@@ -53,7 +53,7 @@ In the lab, with IFMA, the ordinary updates now divide as follows. The system ca
 
 The API's socket calls now cause most wake-ups of the monitor thread. Making them raw calls too **lost**: 1.87, 1.74 and 1.78 cores against 1.92, 1.81 and 1.86,
 and 1.89, 1.67 and 1.81 without the change above (seeds 4201 to 4203, three labs at once). That is within the noise, for 70 more lines under every daemon's TLS.
-Holding updates back to batch them was not tried, because the idle delay must not grow.
+Holding updates back to batch them was not tried, because the idle delay must not grow. The update p99 during a plain storm was not measured after these changes.
 
 Unsigned ingest is still within half of BIRD's: 0.51, 0.44 and 0.46 CPU seconds against 1.41, 1.32 and 1.60, and 61 to 64 bytes per route against 160 (seeds 4301 to 4303).
 
