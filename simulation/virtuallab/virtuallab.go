@@ -59,7 +59,8 @@ func (h *virtualHost) StartProcess(c supervisor.Command, onExit func(syscall.Wai
 func (h *virtualHost) StartCommand(arguments []string, stdout, stderr io.Writer, onExit func(syscall.WaitStatus)) supervisor.Child {
 	h.lastPID++
 	machine := h.world.NewMachine(fmt.Sprint(h.lastPID), "", findDataDirectory(arguments)) // No test cuts its power.
-	machine.Log, machine.BootName = stderr, "lab"                                          // A lab's processes share one boot, so a restart is no reboot.
+	// The processes share one boot, so a restart is no reboot.
+	machine.Log, machine.BootName = stderr, "lab"
 	status := syscall.WaitStatus(syscall.SIGKILL)
 	process := machine.Start(func(ctx context.Context) {
 		status = syscall.WaitStatus(cli.Execute(ctx, arguments, stdout, stderr) << 8)
