@@ -78,4 +78,8 @@ A run at scale 0.3 failed under a load of 350 in its scheduled phase, before the
 - It also gave an order's new keys the exemption of an emergency's, which labelled 365 and 405 prefixes that churn withdrew as lost by `emergency`. That now needs a staging that timed out.
 - After a recovery, keys were first compared by the time of their first ledger entry. But `key_published` is not restored: the repository derives it again, with the
   current time. So an order missed each key that was newer than the backup, and reported its member as done (`order-covers-keys-that-the-backup-lacks.json`).
+- Coverage by position missed a key that a cut-off CA had issued before the order and published after the deadline; the router then signed with it
+  (`late-published-key-escapes-order`). The ledger cannot tell that key from a later one of a CA whose clock is behind. The CA knows its offset, so it compares the times and replaces the key.
+  The trust anchor and the progress table still do not count that key.
+- A CA that was paused past the deadline read the order before the revocations, and its emergency added a second, later row to the key report. The report now omits it.
 - The simulator's first order found a false violation: a view that brings a missing key and changes a ROA records the latter as the cause (`order-meets-late-roa-change.json`).

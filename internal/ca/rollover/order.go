@@ -39,7 +39,7 @@ func (m *Machine) applyOrders(l *Ledger, now time.Time) {
 				return false
 			}
 			recorded, _ := l.GetKey(l.Member, key.SKI)
-			return l.CoversKey(&order, &recorded)
+			return l.CoversKey(&order, &recorded) || l.isIssuedBefore(key, &order)
 		}
 		if !slices.ContainsFunc(m.Keys, isCovered) {
 			continue
@@ -54,6 +54,13 @@ func (m *Machine) applyOrders(l *Ledger, now time.Time) {
 			m.queueOrderedEmergency(l, &order, now)
 		}
 	}
+}
+
+// isIssuedBefore reports whether key is older than order. The ledger has such a key after the order if its publication was delayed,
+// and only the CA knows the offset of its clock. The certificate's time is rounded down to a second.
+func (l *Ledger) isIssuedBefore(key *Key, order *ledger.Order) bool {
+	latestIssueTime := key.ExpiresAt.Add(time.Second - CertificateLifetime + l.ClockOffset)
+	return order.IncludesMember(l.Member) && !key.ExpiresAt.IsZero() && latestIssueTime.Before(order.Request.At)
 }
 
 func describeOrder(order *ledger.Order) Cause {

@@ -129,3 +129,31 @@ func TestOrderKeepsASuspension(t *testing.T) {
 	h.checkPublished(oldStandby, false)
 	assert.Len(t, h.router.History, 1)
 }
+
+// A CA that is cut off from the repository can publish a key long after its issue. The ledger then has that key after the order.
+func TestOrderReplacesAKeyThatWasIssuedBeforeItAndPublishedAfterIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		orderDelay, clockOffset time.Duration
+		isReplaced              bool
+	}{
+		"earlier key":                       {time.Minute, 0, true},
+		"later key":                         {-time.Minute, 0, false},
+		"later key of a CA that is behind":  {time.Minute, 2 * time.Minute, false},
+		"earlier key of a CA that is ahead": {-time.Minute, -2 * time.Minute, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := &orderHarness{harness: newHarness(t)}
+			h.oldSKI = h.router.SigningSKI
+			orderedAt := h.FindKey(h.oldSKI).ExpiresAt.Add(test.orderDelay - CertificateLifetime)
+			h.recorded = new(ledger.State).ApplyEntries(ledger.Entry{
+				Kind: ledger.KindReplacementOrdered, ID: "order", Time: orderedAt, ExpiresAt: orderedAt.Add(time.Hour), Actor: "federation",
+			})
+			h.recordEntries()
+			view := NewLedger(h.recorded, testASN)
+			view.ClockOffset = test.clockOffset
+			h.ApplyLedger(view, h.now)
+			h.runSteps()
+			h.checkPublished(h.oldSKI, !test.isReplaced)
+		})
+	}
+}
