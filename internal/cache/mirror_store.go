@@ -18,9 +18,11 @@ import (
 const (
 	mirrorFileName = "mirror.log"
 	// Each frame of the file is an rrdp.Mirror in gob with the objects that have changed. An empty one is withdrawn.
+	// A file whose last frame has the zero cursor selects a snapshot.
 	mirrorFileFormat = "pathseal cache mirror 1"
 	// The file is rewritten when it exceeds twice the size of the objects by this.
-	maxMirrorExcessBytes = 1 << 20
+	maxMirrorExcessBytes   = 1 << 20
+	targetMirrorFrameBytes = 1 << 20
 )
 
 // mirrorStore keeps the mirror on disk, so that a restarted cache downloads only what has changed. The file is
@@ -91,17 +93,35 @@ func (s *mirrorStore) saveChanges() error {
 	s.mutex.Unlock()
 	// The first update after a start lists every object.
 	maps.DeleteFunc(changes.Objects, func(uri string, content []byte) bool { return bytes.Equal(content, s.saved.Objects[uri]) })
-	if changes.Objects != nil && (len(changes.Objects) > 0 || changes.Cursor != s.saved.Cursor) {
-		s.applyChanges(changes)
-		s.file.AppendFrame(encodeMirror(changes))
+	if changes.Objects == nil || len(changes.Objects) == 0 && changes.Cursor == s.saved.Cursor {
+		return s.file.Flush()
 	}
+	s.applyChanges(changes)
 	byteCount := 0
 	for uri, content := range s.saved.Objects {
 		byteCount += len(uri) + len(content)
 	}
 	if s.file.GetSize() > 2*byteCount+maxMirrorExcessBytes {
-		s.file.ReplaceFrames(encodeMirror(s.saved))
+		s.file.ReplaceFrames()
+		changes = s.saved
 	}
+	return s.writeFrames(changes)
+}
+
+// writeFrames saves changes in parts, since one frame would be in memory several times. Only the last part has a cursor.
+func (s *mirrorStore) writeFrames(changes rrdp.Mirror) (err error) {
+	part, byteCount := map[string][]byte{}, 0
+	for uri, content := range changes.Objects {
+		if byteCount > targetMirrorFrameBytes {
+			s.file.AppendFrame(encodeMirror(rrdp.Mirror{Objects: part}))
+			if part, byteCount = map[string][]byte{}, 0; err == nil {
+				err = s.file.Flush()
+			}
+		}
+		part[uri], byteCount = content, byteCount+len(uri)+len(content)
+	}
+	changes.Objects = part
+	s.file.AppendFrame(encodeMirror(changes))
 	return s.file.Flush()
 }
 

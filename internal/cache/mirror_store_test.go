@@ -48,3 +48,22 @@ func TestStoredMirrorIsAlwaysTheStateOfItsCursorAndStaysBounded(t *testing.T) {
 		held = restored.Objects
 	}
 }
+
+func TestPartlySavedMirrorHasNoCursor(t *testing.T) {
+	path := filepath.Join(t.TempDir(), mirrorFileName)
+	store, _, _ := openMirrorStore(path)
+	update := &rrdp.Update{Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: 1}}}
+	for index := range 6 {
+		update.Changes = append(update.Changes, publication.Change{URI: fmt.Sprint(index), Content: make([]byte, targetMirrorFrameBytes)})
+	}
+	store.recordUpdate(update)
+	require.NoError(t, store.saveChanges())
+	_, restored, err := openMirrorStore(path)
+	require.NoError(t, err)
+	require.Equal(t, update.GetCursor(), restored.Cursor)
+	require.Equal(t, 6, len(restored.Objects))
+	require.NoError(t, os.Truncate(path, 3*targetMirrorFrameBytes))
+	_, restored, _ = openMirrorStore(path)
+	require.Equal(t, 2, len(restored.Objects))
+	require.Zero(t, restored.Cursor)
+}
