@@ -63,6 +63,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [federation-emergency](federation-emergency.md) | One ledger entry orders every earlier key replaced; caches stop the routers of stopped CAs through the key's expiry | No step costs members × keys, and no CA keeps state about it |
 | [gates-and-fallback](gates-and-fallback.md) | Gates wait where the fallback cannot help; count probes for the dry run | `complete` means that no route depends on the key |
 | [control-path-at-scale](control-path-at-scale.md) | Indexed answers, pipelined Raft, and fewer views while many keys roll | 1,700 keys at once on fresh tables: 156 s to 63 s |
+| [control-path-growth](control-path-growth.md) | A packed ledger, a stored mirror, one report stream per follower, and queues under overload | A restarted cache reads a 27th; half the memory with ten years; the leader's targets are missed |
 | [control-path-delays](control-path-delays.md) | Emergencies skip the batching pauses; less work per change | Emergencies in a row: 1.0 s to 0.2-0.4 s each |
 | [external-routers](external-routers.md) | The same state machine, with an explicit confirmation | Other vendors' routers roll without exporting a key |
 | [router-enrolment](router-enrolment.md) | An enrolment ends only on evidence of intent | An outdated configuration removes no router |
