@@ -371,6 +371,9 @@ func (b *batch) addAnnouncement(tx *rib.ReadTx, routePosition uint16, groupPosit
 		s.queue.advertised.Add(route.index)
 	}
 	b.write.routeCount++
+	if b.sendsPathKeys && !target.isSigned && len(target.Hops)+len(target.PathKeys) > 0 {
+		s.sentPathKeys.Add(route.index)
+	}
 	isUnsigned := target.canBeSigned && !target.isSigned
 	s.setSentForm(route.index, isUnsigned, isUnsigned && target.format == formatPacked && !s.sendsPacked)
 	switch {

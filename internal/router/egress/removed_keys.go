@@ -31,13 +31,16 @@ func (s *Sender) getSigningKey() *SigningKey {
 // name their keys, for the peer to check. It returns once the routes that this changes are queued.
 func (s *Sender) SetViewOutdated(isOutdated bool) {
 	isChanged := false
-	s.accessState(func(*rib.ReadTx) {
+	s.changeQueues(func(*rib.ReadTx) {
 		isChanged = s.session.Encoding.PathKeys && s.sendsPathKeys != isOutdated
 		if isChanged {
 			s.sendsPathKeys = isOutdated
+			// The table does not show these: a route may have lost its keys in a re-sign that is still queued.
+			s.queue.addAdvertisedChanges(&s.sentPathKeys)
+			s.sentPathKeys = rib.Set{}
 		}
 	})
-	if !isChanged {
+	if !isChanged || !isOutdated {
 		return
 	}
 	var unsigned rib.Set

@@ -54,9 +54,11 @@ type Sender struct {
 	// rejectedKeys are those of SetRejectedKeys, and sendsPathKeys follows SetViewOutdated.
 	rejectedKeys  rib.KeySet
 	sendsPathKeys bool
-	retiredSKIs   []model.SKI
-	requested     requests
-	requestLimit  requestLimit
+	// sentPathKeys holds the prefixes that were announced with path keys since sendsPathKeys was set.
+	sentPathKeys rib.Set
+	retiredSKIs  []model.SKI
+	requested    requests
+	requestLimit requestLimit
 	// writes have been dequeued but not yet written.
 	writes []*pendingWrite
 	urgent urgentState
