@@ -34,7 +34,11 @@ only while the peer names its signing key as revoked, and then the peer's view i
 Path keys are not signed. A false one removes only the sender's own route, but it also holds a scheduled drain in the receiver's island. Before, that took a replay of a signed route,
 or a router's credentials. The remedy is the same: `gate_held` is raised, and `--allow-fallback` skips a stalled peer. Ignoring such routes instead loses them, which is bug 404.
 
-When a view turns stale or fresh, the router scans its table once per Pathseal session, and sends again the routes whose signatures it removes.
+When a view turns stale, the router scans its table once per Pathseal session, and sends again the routes whose signatures it removes.
+When it turns fresh, each session sends again what it had sent with path keys. A scan missed the routes that had lost their keys in a re-sign
+that was still queued, so a slow peer kept those keys, and lost the routes at their revocation.
+
+A revalidation covers only a peer's latest route. The predecessor of a pending one therefore outlived the revocation of its path key, and now has a sweep of its own.
 
 ## Tests
 

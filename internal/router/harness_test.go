@@ -176,10 +176,16 @@ func (h *harness) startFabric() (upstream, signed, legacy *testPeer) {
 // publishKeys serves a view read just now, and waits until the router reports that it has applied it.
 func (h *harness) publishKeys(keys ...*testKey) {
 	h.t.Helper()
+	h.publishKeysReadAt(clock.Now(), keys...)
+}
+
+// publishKeysReadAt is publishKeys for a view that was read at readAt, a value of clock.Now.
+func (h *harness) publishKeysReadAt(readAt time.Duration, keys ...*testKey) {
+	h.t.Helper()
 	h.serial++
 	attestation, err := rtrtest.SignPosition(h.replica, model.Position{Epoch: 1, Serial: h.serial})
 	require.NoError(h.t, err)
-	data := rtr.Data{Attestation: attestation, ReadAt: clock.Now(), ROAs: roa.NewTable(slices.Values(h.roas))}
+	data := rtr.Data{Attestation: attestation, ReadAt: readAt, ROAs: roa.NewTable(slices.Values(h.roas))}
 	data.RetiredKeys = h.retiredKeys
 	for _, key := range keys {
 		data.Keys = append(data.Keys, rtr.Key{KeyID: key.getID(), PublicKey: key.point, ExpiresAt: key.expiresAt})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/model"
@@ -16,11 +17,25 @@ import (
 
 // announceWithPathKeys sends the route with the given number unsigned.
 func (p *testPeer) announceWithPathKeys(number int, keys ...*testKey) {
+	p.announceRangeWithPathKeys(number, number+1, keys...)
+}
+
+// announceRangeWithPathKeys is announceWithPathKeys for the numbers from start to end.
+func (p *testPeer) announceRangeWithPathKeys(start, end int, keys ...*testKey) {
 	attributes := bgp.Attributes{ASPath: bgp.AppendPrepended(nil, bgp.AppendPrepended(nil, nil, originASN, 1), p.asn, 1)}
 	for _, key := range keys {
 		attributes.PathKeys = bgpsec.AppendPathKey(attributes.PathKeys, key.getID())
 	}
-	p.sendAndWait(p.encodeAnnouncements(nil, attributes, makePrefix(number)))
+	p.sendAndWait(p.encodeAnnouncements(nil, attributes, makeSet(start, end)...))
+}
+
+func (p *testPeer) countRoutesWithPathKeys() (count int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, route := range p.routes {
+		count += min(len(route.pathKeys), 1)
+	}
+	return count
 }
 
 // waitForPathKeys waits for an unsigned route with the given number and path keys.
@@ -106,4 +121,42 @@ func TestMalformedPathKeysWithdrawTheRoute(t *testing.T) {
 	attributes := bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, upstream.asn, 1), PathKeys: []byte{1}}
 	upstream.send(upstream.encodeAnnouncements(nil, attributes, makePrefix(0)))
 	h.waitForReceived(api.ReceivedCounts{Valid: 1})
+}
+
+func TestSlowPeerKeepsNoPathKeyOnceTheViewIsFresh(t *testing.T) {
+	const routeCount = 60_000
+	h, upstream, downstream, legacy := startSigner(t, 2*time.Second)
+	peers := []*testPeer{downstream, legacy}
+	upstream.announceRangeWithPathKeys(0, routeCount, h.originKey)
+	var resumeFunctions []func()
+	for _, peer := range peers {
+		waitForValue(t, "routes with path keys", routeCount, peer.countRoutesWithPathKeys)
+		resumeFunctions = append(resumeFunctions, peer.pauseReading())
+	}
+	upstream.announceRangeWithPathKeys(0, routeCount)
+	// The view turns fresh while the removal of the path keys is still queued.
+	for start := time.Now(); time.Since(start) < time.Second; {
+		h.publishKeys(h.originKey, h.upstreamKey, h.key)
+	}
+	for index, peer := range peers {
+		resumeFunctions[index]()
+		waitForValue(t, "routes with path keys", 0, func() int {
+			h.publishKeys(h.originKey, h.upstreamKey, h.key)
+			return peer.countRoutesWithPathKeys()
+		})
+	}
+}
+
+func TestRevokedPathKeyEndsThePredecessorOfAPendingRoute(t *testing.T) {
+	h, upstream, _, legacy := startSigner(t, time.Hour)
+	upstream.announceWithPathKeys(2, h.originKey)
+	legacy.waitForRoutes(3, nil)
+	readAt := clock.Now()
+	upstream.announceRoutes(2, 3, newTestKey(t, originASN), h.upstreamKey)
+	waitForValue(t, "pending routes", 1, func() int { return h.getStatus().Routes.Received.Pending })
+
+	// A view that was read before the pending route arrived leaves it pending, as a standard cache's does for two cycles.
+	h.publishKeysReadAt(readAt, h.upstreamKey, h.key)
+	legacy.waitForRoutes(1, nil)
+	assert.Equal(t, 1, h.getStatus().Routes.Received.Pending)
 }

@@ -14,7 +14,9 @@ import (
 // revalidateForView re-evaluates the stored routes whose state the switch to work.current can change,
 // other than the valid ones that lost a key.
 func (a *viewApplier) revalidateForView(work *revalidation) {
-	current, delayed := a.delayed.splitReceivers(a.ingress.ListReceivers())
+	receivers := a.ingress.ListReceivers()
+	a.dropRejectedPredecessors(work.current, receivers)
+	current, delayed := a.delayed.splitReceivers(receivers)
 	a.delayRevalidation(delayed, work)
 	a.delayRevalidation(a.ingress.Revalidate(current, work.listSteps(current)), work)
 }
@@ -43,17 +45,47 @@ func (w *revalidation) listSteps(receivers []*ingress.Receiver) (steps []ingress
 	return append(steps, w.current.newPathKeyStep())
 }
 
+// listRejectedPathKeys returns at least the path keys of stored routes that s rejects.
+func (s *validationSnapshot) listRejectedPathKeys(tx *rib.ReadTx) []model.KeyID {
+	if !tx.HasPathKeyRoutes() {
+		return nil
+	}
+	now := clock.Now()
+	return slices.DeleteFunc(tx.ListKeysInUse(), func(id model.KeyID) bool { return !s.RejectsPathKey(id, now) })
+}
+
+// dropRejectedPredecessors ends the use of the unsigned predecessors of pending routes that have a path key which current rejects.
+// A revalidation step covers only a peer's latest route.
+func (a *viewApplier) dropRejectedPredecessors(current *validationSnapshot, receivers []*ingress.Receiver) {
+	var keys rib.KeySet
+	var scope rib.Scope
+	a.table.Read(func(tx *rib.ReadTx) {
+		if keys = rib.NewKeySet(current.listRejectedPathKeys(tx)); len(keys) > 0 {
+			scope = getPendingScope(tx, receivers)
+		}
+	})
+	a.table.Sweep(transition.CauseKeyRemoved, scope, func(tx *rib.Tx, index rib.Index) {
+		var sources []*rib.Source
+		for route := range tx.Routes(index) {
+			if route.State == model.RouteUnsigned && tx.DependsOn(route.Path, keys) {
+				sources = append(sources, route.Source)
+			}
+		}
+		for _, source := range sources {
+			if tx.GetPredecessor(source, index).State != model.RouteAbsent {
+				tx.ReplacePredecessor(source, index, &rib.Announcement{State: model.RouteInvalid})
+			}
+		}
+	})
+}
+
 // newPathKeyStep returns the step for the unsigned routes with a path key that s rejects.
 func (s *validationSnapshot) newPathKeyStep() ingress.RevalidationStep {
 	var keys rib.KeySet
 	return ingress.RevalidationStep{
 		Cause: transition.CauseKeyRemoved,
 		GetScope: func(tx *rib.ReadTx) rib.Scope {
-			if !tx.HasPathKeyRoutes() {
-				return rib.Scope{}
-			}
-			now := clock.Now()
-			ids := slices.DeleteFunc(tx.ListKeysInUse(), func(id model.KeyID) bool { return !s.RejectsPathKey(id, now) })
+			ids := s.listRejectedPathKeys(tx)
 			keys = rib.NewKeySet(ids)
 			return tx.GetKeyScope(ids...)
 		},
