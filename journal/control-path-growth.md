@@ -11,7 +11,7 @@ a round of heartbeats for each long-poll that timed out, and a snapshot for each
 
 `bench control --scale 0.2 --history-years 10 --seed 1 --idle 20s --rollovers 4 --skip all-keys,order`: 720 routers, 331 members.
 Old and new ran in turn, on a machine whose load was 100 to 480 on 32 cores. Bytes are reliable, CPU times are inflated, and seconds are mostly noise.
-The new build precedes the bound on proposals and the mirror's small frames.
+The new build precedes the bound on proposals and the mirror's small frames. One later run with both: 0.090 cores, 474 ms, 448 MB, 1.8 s, 203 kB.
 
 | | Old | New |
 |---|---|---|
@@ -36,7 +36,7 @@ The intermediate builds ran once each, so differences in CPU time below about a 
 | Change | Own gain | Cost |
 |---|---|---|
 | Entries are packed in chunks of 64, and keys that ended on schedule are packed apart from the rest. Snapshots store the chunks. | Leader's RSS 939 to 498 MB. With 595 routers: heap 211 (an earlier run) to 65 MB; a snapshot encodes in 11 to 17 ms. | Snapshots grow from 18 to 29 MB. Work on all keys unpacks them: `key report` reads in 812 ms and a search in 50, against 508 and 24 in earlier runs. |
-| A cache stores its mirror. | 3.9 MB to 0.2 MB for a restart | Disk for up to twice the repository. One frame for the whole mirror raised a cache's RSS from 144 to 232 MB at full size, so it is now written in parts of 1 MiB; that was not measured again. |
+| A cache stores its mirror. | 3.9 MB to 0.2 MB for a restart | Disk for up to twice the repository. One frame for the whole mirror raised a cache's RSS from 144 to 232 MB at full size, so it is now written in parts of 1 MiB. At this size: 49-51 MB without a mirror, 54-67 with one frame, 60 in parts (one run). |
 | A report omits details that the leader has, and names them by a digest. | Leader's reads 5.7 to 3.7 MB; no CPU gain shown | A mismatch costs one more exchange. |
 | A follower multiplexes reports and gate queries over one stream, and long-polls that time out share a read. | Together: sockets 1,978 to about 1,100; 615 to 450 ms per rollover; idle reads 138 to 59-115 kB/s | An idle long-poll lasts up to 375 ms longer. |
 | One TLS handshake per processor computes at a time. | While 3,000 clients connect to two processors, an established connection's median request takes 18, 17, 16 ms instead of 307, 494, 193; the slowest 263, 169, 172 instead of 1,694, 761, 902. The handshakes take no longer in all. | A replica's own new connection waits in the same queue. |
@@ -47,7 +47,7 @@ The list of retired keys decides when the serial advances, so its replay in batc
 
 ## Not built, and the next limits
 
-- **Per rollover,** the leader still serves a fifth of the caches directly (44% of its time is in their connections) and decodes each report from three caches.
+- **Per rollover,** the leader still serves a fifth of the caches directly and decodes each report from three caches.
   A rollover involves every router of its island five times, so 0.3 s needs followers that merge reports and answer probe polls themselves.
 - **The start** still folds every entry and derives every revocation record, and the snapshot stays in memory beside its chunks.
   The target needs the derived state in the snapshot, and old chunks on disk only.
