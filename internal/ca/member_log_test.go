@@ -1,6 +1,9 @@
 package ca_test
 
 import (
+	"bytes"
+	"compress/gzip"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -19,6 +22,7 @@ import (
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/repo"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 func (f *fixture) isFrozen() bool { return queryMember[api.Freeze](f, api.PathFreeze).Frozen }
@@ -271,8 +275,20 @@ func TestNewEnrolmentInheritsNoRouterROAOrFreeze(t *testing.T) {
 	require.False(t, f.isFrozen())
 }
 
+// waitForRecordedRollover waits for the member's record, which follows its status. A successor resumes a rollover that is unfinished there.
+func (f *fixture) waitForRecordedRollover() {
+	client := publication.NewClient(f.federation.IssueCredentials(testASN, identity.RoleCA, "test"), f.memberSettings.Repository, testCycle)
+	defer client.Close()
+	f.waitUntil("the member's record has a finished rollover", func() bool {
+		point, err := client.ReadPoint(f.t.Context(), nil)
+		return err == nil && bytes.Contains(
+			testutil.Must(io.ReadAll(testutil.Must(gzip.NewReader(bytes.NewReader(point.Record))))), []byte(`"phase":"done"`))
+	})
+}
+
 func TestTakeoverAfterARecoveryKeepsAKeyThatTheBackupLacks(t *testing.T) {
 	f := startFixture(t, 1, nil)
+	f.waitForRecordedRollover()
 	earlierReplica := f.replica.copyStoppedDisk()
 	f.replica.startDaemon()
 	standby, _ := f.startStandby()
