@@ -3,6 +3,7 @@ package repo
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -70,12 +71,14 @@ func (r *replica) streamReport(writer http.ResponseWriter, request *http.Request
 ) error {
 	label := strings.Join([]string{request.URL.Path, strconv.FormatUint(uint64(caller.ASN), 10), string(caller.Role), caller.Name}, " ")
 	message := multiplex.Message{Label: label, Body: body}
-	response, err := r.getReportStream(view).Call(request.Context(), message)
+	response, err := r.getReportStream(view).Call(request.Context(), caller.ASN, message)
 	if err != nil && view.leadership.Err() == nil && request.Context().Err() == nil {
 		// One broken connection must not send all clients to other replicas at once.
-		response, err = r.getReportStream(view).Call(request.Context(), message)
+		response, err = r.getReportStream(view).Call(request.Context(), caller.ASN, message)
 	}
-	if err != nil {
+	if errors.Is(err, multiplex.ErrFull) {
+		return r.forwardReport(writer, request, view, body)
+	} else if err != nil {
 		return err
 	}
 	status, err := strconv.Atoi(response.Label)
@@ -117,6 +120,11 @@ func (r *replica) answerStreamedReport(ctx context.Context, message multiplex.Me
 	} else {
 		request := http.Request{URL: &url.URL{Path: path}, Body: io.NopCloser(bytes.NewReader(message.Body))}
 		r.reports.Serve(&response, request.WithContext(ctx), identity.Identity{ASN: uint32(asn), Role: identity.Role(role), Name: name})
+	}
+	if size := response.Len(); size > multiplex.MaxBodyBytes { // It would end the stream for all networks.
+		response.Buffer = bytes.Buffer{}
+		httpapi.WriteError(&response, httpapi.Errorf(http.StatusBadRequest, "the response has %d bytes; the limit is %d",
+			size, multiplex.MaxBodyBytes))
 	}
 	return multiplex.Message{Label: strconv.Itoa(response.status), Body: response.Bytes()}
 }

@@ -22,12 +22,20 @@ import (
 const (
 	headerBytes     = 16
 	maxLabelBytes   = 1 << 10
-	maxBodyBytes    = 16 << 20
 	bufferBytes     = 64 << 10
 	sendQueueLength = 256
 	// maxPendingCount bounds the requests in progress on one stream.
 	maxPendingCount = 1 << 15
 )
+
+// MaxBodyBytes limits Message.Body. A larger one ends the stream.
+const MaxBodyBytes = 16 << 20
+
+// MaxPendingPerOwner bounds one owner's requests in progress on one stream, abandoned ones included.
+const MaxPendingPerOwner = 256
+
+// ErrFull means that Call has not sent its request, because the stream or the owner has too many in progress.
+var ErrFull = errors.New("the stream has reached its limit of requests in progress")
 
 // Message is a request or a response.
 type Message struct {
@@ -46,9 +54,9 @@ func readFrame(reader io.Reader) (frame, error) {
 		return frame{}, err
 	}
 	labelSize, bodySize := binary.BigEndian.Uint32(header[8:]), binary.BigEndian.Uint32(header[12:])
-	if labelSize > maxLabelBytes || bodySize > maxBodyBytes {
+	if labelSize > maxLabelBytes || bodySize > MaxBodyBytes {
 		return frame{}, fmt.Errorf("frame has a label of %d and a body of %d bytes; the limits are %d and %d",
-			labelSize, bodySize, maxLabelBytes, maxBodyBytes)
+			labelSize, bodySize, maxLabelBytes, MaxBodyBytes)
 	}
 	content := make([]byte, labelSize+bodySize)
 	_, err := io.ReadFull(reader, content)
@@ -169,14 +177,24 @@ type Client struct {
 
 	mutex   sync.Mutex
 	lastID  uint64
-	pending map[uint64]chan Message
+	pending map[uint64]pendingCall
+	// pendingCounts counts the elements of pending by owner.
+	pendingCounts map[uint32]int
+}
+
+type pendingCall struct {
+	owner    uint32
+	response chan Message
 }
 
 // Dial returns at once. open must send a request with the given body to Serve, and return the response's body.
 // The stream ends with ctx, with an error, or after timeout without input.
 func Dial(ctx context.Context, timeout time.Duration, open func(context.Context, io.Reader) (io.ReadCloser, error)) *Client {
 	ctx, cancel := context.WithCancelCause(ctx)
-	c := &Client{ctx: ctx, cancel: cancel, requests: make(chan frame, sendQueueLength), pending: map[uint64]chan Message{}}
+	c := &Client{
+		ctx: ctx, cancel: cancel, requests: make(chan frame, sendQueueLength),
+		pending: map[uint64]pendingCall{}, pendingCounts: map[uint32]int{},
+	}
 	body, output := io.Pipe()
 	context.AfterFunc(ctx, func() { _ = output.CloseWithError(context.Cause(ctx)) })
 	go func() { cancel(sendFrames(ctx, output, c.requests, timeout)) }()
@@ -197,8 +215,9 @@ func Dial(ctx context.Context, timeout time.Duration, open func(context.Context,
 func (c *Client) deliverResponse(received frame) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if response := c.pending[received.id]; response != nil {
-		response <- received.Message
+	if call, exists := c.pending[received.id]; exists {
+		call.response <- received.Message
+		c.pendingCounts[call.owner]--
 		delete(c.pending, received.id)
 	}
 	return nil
@@ -210,17 +229,18 @@ func (c *Client) Close() { c.cancel(nil) }
 // HasEnded reports whether every Call fails.
 func (c *Client) HasEnded() bool { return c.ctx.Err() != nil }
 
-// Call returns the response to request. The end of ctx does not cancel the request at the server.
-func (c *Client) Call(ctx context.Context, request Message) (Message, error) {
+// Call returns the response to a request on behalf of owner. The end of ctx does not cancel the request at the server.
+func (c *Client) Call(ctx context.Context, owner uint32, request Message) (Message, error) {
 	response := make(chan Message, 1)
 	c.mutex.Lock()
-	if len(c.pending) == maxPendingCount {
+	if len(c.pending) == maxPendingCount || c.pendingCounts[owner] == MaxPendingPerOwner {
 		c.mutex.Unlock()
-		return Message{}, fmt.Errorf("the stream has reached its limit of %d requests in progress", maxPendingCount)
+		return Message{}, ErrFull
 	}
 	c.lastID++
 	sent := frame{c.lastID, request}
-	c.pending[sent.id] = response
+	c.pending[sent.id] = pendingCall{owner, response}
+	c.pendingCounts[owner]++
 	c.mutex.Unlock()
 	for queue := c.requests; ; {
 		select {

@@ -45,12 +45,43 @@ func TestHeldRequestsDelayNoOtherAndGetTheirOwnResponses(t *testing.T) {
 	for index := range requestCount {
 		calls.Go(func() {
 			request := Message{fmt.Sprint(index), bytes.Repeat([]byte{byte(index)}, 10*index)}
-			response, err := client.Call(t.Context(), request)
+			response, err := client.Call(t.Context(), uint32(index), request)
 			assert.NoError(t, err)
 			assert.Equal(t, request, response)
 		})
 	}
 	calls.Wait()
+}
+
+func TestAbandonedRequestsOfOneOwnerExcludeNoOther(t *testing.T) {
+	arrivals, released := make(chan struct{}, maxPendingCount), make(chan struct{})
+	client := dialServer(t, func() error { return nil }, func(ctx context.Context, request Message) Message {
+		if request.Label == "held" {
+			arrivals <- struct{}{}
+			select {
+			case <-released:
+			case <-ctx.Done():
+			}
+		}
+		return request
+	})
+	ctx, abandon := context.WithCancel(t.Context())
+	var calls sync.WaitGroup
+	for range MaxPendingPerOwner {
+		calls.Go(func() { _, _ = client.Call(ctx, 1, Message{Label: "held"}) })
+		<-arrivals
+	}
+	abandon()
+	calls.Wait()
+	_, err := client.Call(t.Context(), 1, Message{})
+	require.ErrorIs(t, err, ErrFull)
+	_, err = client.Call(t.Context(), 2, Message{})
+	require.NoError(t, err)
+	close(released)
+	require.Eventually(t, func() bool {
+		_, err := client.Call(t.Context(), 1, Message{})
+		return err == nil
+	}, time.Minute, time.Millisecond)
 }
 
 func TestRefusedPeerGetsNoFurtherAnswer(t *testing.T) {
@@ -61,10 +92,10 @@ func TestRefusedPeerGetsNoFurtherAnswer(t *testing.T) {
 		}
 		return nil
 	}, func(_ context.Context, request Message) Message { return request })
-	_, err := client.Call(t.Context(), Message{})
+	_, err := client.Call(t.Context(), 0, Message{})
 	require.NoError(t, err)
 	isRefused.Store(true)
-	_, err = client.Call(t.Context(), Message{})
+	_, err = client.Call(t.Context(), 0, Message{})
 	require.Error(t, err)
 	require.True(t, client.HasEnded())
 }
@@ -75,7 +106,7 @@ func TestSilentStreamFailsItsCalls(t *testing.T) {
 		context.AfterFunc(ctx, func() { _ = output.Close() })
 		return input, nil
 	})
-	_, err := client.Call(t.Context(), Message{})
+	_, err := client.Call(t.Context(), 0, Message{})
 	require.ErrorContains(t, err, "silent")
 }
 
