@@ -23,7 +23,7 @@ func TestAbandonedProposalsHoldTheirClassButNoRevocation(t *testing.T) {
 		acquireSlot := func(class writeClass) proposalSlot {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			slot, _ := r.proposalQueue.acquireSlot(ctx, class)
+			slot, _ := r.proposalQueue.acquireSlot(ctx, firstASN, class)
 			return slot
 		}
 		for range maxProposalsPerClass {
@@ -39,5 +39,31 @@ func TestAbandonedProposalsHoldTheirClassButNoRevocation(t *testing.T) {
 		for range maxProposalsPerClass {
 			require.NotNil(t, acquireSlot(classPublication))
 		}
+	})
+}
+
+func TestQueuedWritesOfOneMemberDelayAnotherByABoundedCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queue proposalQueue
+		acquired := make(chan uint32, 1001)
+		var slot proposalSlot
+		for range maxProposalsPerClass {
+			slot, _ = queue.acquireSlot(t.Context(), firstASN, classUnlimited)
+		}
+		waitForSlot := func(asn uint32) {
+			queue.acquireSlot(t.Context(), asn, classUnlimited)
+			acquired <- asn
+		}
+		for range 1000 {
+			go waitForSlot(firstASN)
+		}
+		synctest.Wait()
+		go waitForSlot(secondASN)
+		synctest.Wait()
+		precedingCount := 0
+		for slot.release(); <-acquired != secondASN; slot.release() {
+			precedingCount++
+		}
+		require.Equal(t, maxWaitersPerMember, precedingCount)
 	})
 }

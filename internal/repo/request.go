@@ -105,7 +105,7 @@ func (r *replica) commitCommand(ctx context.Context, buildCommand func(*state) (
 		}
 		if slot == nil {
 			var hasWaited bool
-			if slot, hasWaited = r.proposalQueue.acquireSlot(ctx, proposal.classifyWrite()); slot == nil {
+			if slot, hasWaited = r.proposalQueue.acquireSlot(ctx, proposal.ASN, proposal.classifyWrite()); slot == nil {
 				return nil, r.explainUnavailability()
 			} else if hasWaited {
 				continue // Another replica may have committed the same request meanwhile.
