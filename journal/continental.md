@@ -61,3 +61,12 @@ The second order, with all of these changes, took 332 s and passed its audit. It
 - The members that `rollover status --all` shows as `done` fell from 177 to 7 and rose again. The second order's run also had 30 scheduled rollovers that the benchmark did not request.
 - The memory estimate for the full preset is 1,272 GB, against 954 and 1,090 GB of RSS on fresh tables.
 - Not run at full size: aged tables, BFD, all keys on schedule, an order without failures, a power loss and a site that is cut off.
+
+## What a 3 s median would take
+
+A drain ends only when a wave has the answer of every router in the island. Two changes are possible, and neither is built or model-checked:
+
+| Change | Expected effect |
+|---|---|
+| A router that has answered zero, and has been sent nothing under the key since, keeps its answer when it fails. | Only the routers that had failed at the switch hold the drain. That bounds it by the hold time, but among 3,000 routers some always have. |
+| A silent router holds no drain; only the routes that reporting routers have from it do. | Seconds, except behind a failed transit router. A router that resumes within its hold time has `retired` routes until the re-signs arrive. It loses none, but the audit counts that label as a violation of P2, and an emergency ends it. |
