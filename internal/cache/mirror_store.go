@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"sync"
@@ -101,11 +103,13 @@ func (s *mirrorStore) saveChanges() error {
 	for uri, content := range s.saved.Objects {
 		byteCount += len(uri) + len(content)
 	}
-	if s.file.GetSize() > 2*byteCount+maxMirrorExcessBytes {
-		s.file.ReplaceFrames()
-		changes = s.saved
+	if s.file.GetSize() <= 2*byteCount+maxMirrorExcessBytes {
+		if err := s.writeFrames(changes); !errors.Is(err, fs.ErrNotExist) { // An operator may delete the file at any time.
+			return err
+		}
 	}
-	return s.writeFrames(changes)
+	s.file.ReplaceFrames()
+	return s.writeFrames(s.saved)
 }
 
 // writeFrames saves changes in parts, since one frame would be in memory several times. Only the last part has a cursor.

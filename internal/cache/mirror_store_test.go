@@ -67,3 +67,34 @@ func TestPartlySavedMirrorHasNoCursor(t *testing.T) {
 	require.Equal(t, 2, len(restored.Objects))
 	require.Zero(t, restored.Cursor)
 }
+
+func TestMirrorThatIsDeletedWhileInUseIsWrittenAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), mirrorFileName)
+	store, _, _ := openMirrorStore(path)
+	for serial := range uint64(2) {
+		require.NoError(t, os.RemoveAll(path))
+		store.recordUpdate(&rrdp.Update{
+			Changes:     []publication.Change{{URI: fmt.Sprint(serial), Content: []byte{1}}},
+			Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: serial}},
+		})
+		require.NoError(t, store.saveChanges())
+	}
+	_, restored, err := openMirrorStore(path)
+	require.NoError(t, err)
+	require.Equal(t, map[string][]byte{"0": {1}, "1": {1}}, restored.Objects)
+	require.Equal(t, model.Position{Epoch: 1, Serial: 1}, restored.Cursor.Position)
+}
+
+func FuzzOpenMirrorStore(f *testing.F) {
+	first := rrdp.Mirror{SessionID: "first", Objects: map[string][]byte{"uri": {1}}}
+	f.Add(encodeMirror(rrdp.Mirror{SessionID: "second", Objects: map[string][]byte{"uri": nil, "other": {2}}}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		path := filepath.Join(t.TempDir(), mirrorFileName)
+		store, _, _ := openMirrorStore(path)
+		store.file.ReplaceFrames(encodeMirror(first), frame)
+		require.NoError(t, store.file.Flush())
+		if _, restored, err := openMirrorStore(path); err != nil {
+			require.Equal(t, first, restored)
+		}
+	})
+}
