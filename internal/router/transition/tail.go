@@ -57,7 +57,7 @@ func mapTail(path string, accessMode int, ownerID uint32) (_ *Tail, err error) {
 		accessMode |= os.O_CREATE
 		protection |= unix.PROT_WRITE
 	}
-	file, err := os.OpenFile(path, accessMode|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0o644)
+	file, err := os.OpenFile(path, accessMode|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0o600)
 	if err != nil {
 		return nil, err
 	}
