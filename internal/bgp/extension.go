@@ -30,6 +30,8 @@ const (
 	FeaturePathKeys Features = 0x2000
 	// FeatureRetiredKeys means that the router can tell a retired key from a revoked one, and so takes its routes signed.
 	FeatureRetiredKeys Features = 0x4000
+	// FeatureBatchSignatures means that the router verifies and forwards packed attestations that share a signature.
+	FeatureBatchSignatures Features = 0x10000
 )
 
 // FeatureReplacementQuery lets a router ask an iBGP peer whether a withdrawal would leave it without a route.

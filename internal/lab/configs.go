@@ -105,6 +105,7 @@ func (p *plan) buildRouterConfig(node *inventory.Node, common daemon.Common) *ro
 	settings.AllowLongTimers = node.Signing && m.Cycle.Duration() < model.MinCappedCycle
 	if node.Packed {
 		settings.SignatureFormat, settings.MaxSetSize = model.FormatPacked, m.MaxSetSize
+		settings.BatchSignatures = m.BatchSignatures
 	}
 	for _, address := range p.listAddresses(node, inventory.KindRTR) {
 		settings.Caches = append(settings.Caches, view.CacheConfig{Address: address})

@@ -24,11 +24,14 @@ type FormatOptions struct {
 	SignatureFormat model.SignatureFormat `json:"signature_format"`
 	// MaxSetSize is 0 for the router's default.
 	MaxSetSize uint16 `json:"max_set_size,omitempty"`
+	// BatchSignatures sets batch_signatures at the routers that use the packed format.
+	BatchSignatures bool `json:"batch_signatures,omitempty"`
 }
 
 // Validate checks the options and applies the default format.
 func (o *FormatOptions) Validate() error {
 	o.SignatureFormat = cmp.Or(o.SignatureFormat, DefaultSignatureFormat)
+	o.BatchSignatures = o.BatchSignatures && o.SignatureFormat != model.FormatBGPsec
 	switch {
 	case !slices.Contains([]model.SignatureFormat{model.FormatPacked, model.FormatBGPsec, FormatMixed}, o.SignatureFormat):
 		return config.InputErrorf("--signature-format %q is invalid: expected packed, bgpsec or mixed", o.SignatureFormat)

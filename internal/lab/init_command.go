@@ -36,6 +36,9 @@ func initWithExecutable(ctx context.Context, executable, directory string, optio
 		arguments = append(arguments, "--signature-format", string(options.SignatureFormat),
 			fmt.Sprint("--max-set-size=", options.MaxSetSize))
 	}
+	if bytes.Contains(help, []byte("--batch-signatures")) {
+		arguments = append(arguments, fmt.Sprint("--batch-signatures=", options.BatchSignatures))
+	}
 	if output, err := exec.CommandContext(ctx, executable, arguments...).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("%s lab init: %w: %s", executable, err, bytes.TrimSpace(output))
 	}

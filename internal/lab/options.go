@@ -120,6 +120,7 @@ func (p *plan) chooseSettings() {
 	m.PrefixCount = p.topology.CountPrefixes()
 	m.SignatureFormat = string(options.SignatureFormat)
 	m.MaxSetSize = options.MaxSetSize
+	m.BatchSignatures = options.BatchSignatures
 	isSmall := len(p.topology.Routers) <= maxSmallRouterCount && m.PrefixCount <= maxSmallPrefixCount
 	m.ROAs = *cmp.Or(options.ROAs, &isSmall)
 

@@ -34,6 +34,10 @@ type Config struct {
 	// SignatureFormat is that of the routes that the router signs first. MaxSetSize limits their prefix sets.
 	SignatureFormat model.SignatureFormat `toml:"signature_format,omitempty"`
 	MaxSetSize      uint16                `toml:"max_set_size,omitempty"`
+	// BatchSignatures lets up to 32 of the router's attestations share a signature, which shortens re-signs and table transfers.
+	// It is off by default, because a router of release 0.3 anywhere downstream would get those routes unsigned. Turn it on once
+	// the island has no such router. See journal/batch-signatures.md.
+	BatchSignatures bool `toml:"batch_signatures,omitempty"`
 	// Originate and the lines "PREFIX [PREPEND_COUNT]" of OriginateFile list the network's own prefixes.
 	Originate     []netip.Prefix `toml:"originate,omitempty"`
 	OriginateFile config.Path    `toml:"originate_file,omitempty"`
@@ -109,6 +113,8 @@ func (c *Config) Validate() error {
 		return errors.New("signing_key_file requires bgpsec = true")
 	case !c.BGPsec && c.SignatureFormat == model.FormatPacked:
 		return errors.New(`signature_format = "packed" requires bgpsec = true`)
+	case !c.BGPsec && c.BatchSignatures:
+		return errors.New("batch_signatures = true requires bgpsec = true")
 	case c.MaxSetSize > packed.MaxSetSize:
 		return fmt.Errorf("max_set_size %d exceeds %d", c.MaxSetSize, packed.MaxSetSize)
 	case c.MaxSetSize != 0 && c.SignatureFormat != model.FormatPacked:

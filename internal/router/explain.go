@@ -147,6 +147,7 @@ func explainPacked(stored *storedRoute, result *api.Route) {
 		hop := &result.Hops[index]
 		octets := attestation.Members.Encode()
 		hop.Members = octets[:]
+		hop.Proof = attestation.AppendProof(nil)
 		if attested := packed.FindAttested(stored.attestations[index:index+1], len(members)); !attested.Contains(stored.position) {
 			hop.Result = "not-attested"
 		}

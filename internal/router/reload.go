@@ -142,6 +142,7 @@ func (r *router) applyConfig(next *loadedConfig) error {
 		r.signing.signer.SetConfiguredKey(next.signingKey)
 		r.applyKeyChange()
 	}
+	r.egress.SetBatchSignatures(next.BatchSignatures)
 	r.egress.SetMaxSetSize(next.getMaxSetSize())
 	if err := r.peerStates.followRenames(next.Peers); err != nil {
 		r.logger.Warn("cannot store the names and addresses of drained and shut-down peers", "error", err)

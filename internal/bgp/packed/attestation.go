@@ -1,6 +1,7 @@
 package packed
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
@@ -14,8 +15,29 @@ const hopLength = 26
 
 // Attestation is one hop's signature for some members of a set.
 type Attestation struct {
-	Members   Bitmap
+	Members Bitmap
+	// Either Signature is set, or the attestation is the leaf with index Leaf of Tree, which has that leaf's node.
 	Signature p256.Signature
+	Tree      *Tree
+	Salt      Salt
+	Leaf      uint8
+}
+
+// Equal reports whether two attestations verify alike. They may hold different parts of one tree.
+func (a Attestation) Equal(other Attestation) bool {
+	if a.Tree == nil || other.Tree == nil || a.Tree == other.Tree {
+		return a == other
+	}
+	return a.Members == other.Members && a.Salt == other.Salt && a.Leaf == other.Leaf && *a.getLeafNode() == *other.getLeafNode() &&
+		a.Tree.seed == other.Tree.seed && a.Tree.root == other.Tree.root && a.Tree.Signature == other.Tree.Signature
+}
+
+// GetSignature returns the attestation's own signature, or that of its tree.
+func (a *Attestation) GetSignature() *p256.Signature {
+	if a.Tree != nil {
+		return &a.Tree.Signature
+	}
+	return &a.Signature
 }
 
 func appendHops(dst []byte, hops []bgpsec.Hop) []byte {
@@ -34,12 +56,31 @@ func AppendDigestInput(dst []byte, set *SetHash, members *Bitmap, hops []bgpsec.
 	return binary.BigEndian.AppendUint32(appendHops(dst, hops), targetASN)
 }
 
-// AddDigestInput adds the input of hops[index] on a path that was sent to receiverASN.
-func AddDigestInput(digester *bgpsec.Digester, set *SetHash, members *Bitmap, hops []bgpsec.Hop, index int, receiverASN uint32) {
+// GetTargetASN returns the target of hops[index] on a path that was sent to receiverASN.
+func GetTargetASN(hops []bgpsec.Hop, index int, receiverASN uint32) uint32 {
 	if index > 0 {
-		receiverASN = hops[index-1].ASN
+		return hops[index-1].ASN
 	}
-	digester.AddInput(func(dst []byte) []byte { return AppendDigestInput(dst, set, members, hops[index:], receiverASN) })
+	return receiverASN
+}
+
+// AddDigestInput adds the octets that hops[0] signs towards targetASN, or those of its leaf if the attestation has a tree.
+func (a *Attestation) AddDigestInput(digester *bgpsec.Digester, set *SetHash, hops []bgpsec.Hop, targetASN uint32) {
+	digester.AddInput(func(dst []byte) []byte {
+		if a.Tree != nil {
+			return a.appendLeafInput(dst, set, hops)
+		}
+		return AppendDigestInput(dst, set, &a.Members, hops, targetASN)
+	})
+}
+
+// ComputeSignedDigest returns the digest that GetSignature must sign. isProven is false for a leaf that its tree does not have.
+func (a *Attestation) ComputeSignedDigest(set *SetHash, hops []bgpsec.Hop, targetASN uint32) (digest [sha256.Size]byte, isProven bool) {
+	if a.Tree == nil {
+		return sha256.Sum256(AppendDigestInput(nil, set, &a.Members, hops, targetASN)), true
+	}
+	digest = sha256.Sum256(a.appendLeafInput(nil, set, hops))
+	return a.Tree.ComputeRootDigest(targetASN), a.MatchesLeaf(&digest)
 }
 
 // FindAttested returns the members of a set of setSize that every attestation selects. If one selects

@@ -24,13 +24,15 @@ const (
 	recordSetReference
 	recordAnnouncement
 	recordResign
+	recordTree
 )
 
 const (
-	// maxTemplateLength leaves space in a message for the largest set, path and announcement.
+	// maxTemplateLength leaves space in a message for the largest set, path and announcement, with a minimal tree for each hop.
 	maxTemplateLength = 48 << 10
 	// maxRecordOverhead is the length of one record of each kind, without its hops, template, set and attestations.
-	maxRecordOverhead = 4 + 3 + len(SetHash{}) + 5 + BitmapLength
+	maxRecordOverhead   = 4 + 3 + len(SetHash{}) + 5 + BitmapLength
+	messageHeaderLength = bgp.HeaderLength + 4
 	// repeatedBitmap is the length octet of a bitmap that equals the previous one in its record.
 	repeatedBitmap    = 0
 	attestationLength = 1 + BitmapLength + len(p256.Signature{})
@@ -75,6 +77,7 @@ type Encoder struct {
 	// set is the current set, and isSetDefined says that its record was a definition.
 	set          SetHash
 	isSetDefined bool
+	treeEncoder
 }
 
 // Record is an announcement or a re-sign to encode.
@@ -89,11 +92,12 @@ type Record struct {
 	IsResign     bool
 }
 
-// Append appends a record, after those for its path and its set if the message lacks them.
+// Append appends a record, after those for its path, its set and its trees if the message lacks them.
 func (e *Encoder) Append(dst []byte, record *Record) []byte {
 	maxLength := maxRecordOverhead + len(record.Path.Hops)*(hopLength+attestationLength) + len(record.Path.Template) + len(record.Set.Encoding)
+	maxLength += getMaxTreeLength(record.Attestations)
 	if e.isOpen && len(dst)-e.messageStart+maxLength > bgp.MaxExtendedMessageLength {
-		dst = e.Finish(dst)
+		dst = e.finishMessage(dst)
 	}
 	isDefinition := record.Set.Encoding != nil
 	needsSet := !e.isOpen || e.set != record.Set.Hash || isDefinition && !e.isSetDefined
@@ -107,6 +111,13 @@ func (e *Encoder) Append(dst []byte, record *Record) []byte {
 		e.set, e.isSetDefined = record.Set.Hash, isDefinition
 	}
 	dst = e.definePath(dst, record)
+	isMinimal := bgp.MaxExtendedMessageLength < maxLength+messageHeaderLength
+	var treeNumbers [bgpsec.MaxHops]uint16
+	for index := range record.Attestations {
+		if attestation := &record.Attestations[index]; attestation.Tree != nil {
+			dst, treeNumbers[index] = e.defineTree(dst, attestation, isMinimal)
+		}
+	}
 	if record.IsResign {
 		dst = append(dst, recordResign, byte(len(record.Attestations)))
 	} else {
@@ -116,12 +127,18 @@ func (e *Encoder) Append(dst []byte, record *Record) []byte {
 	previous := &record.Members
 	for index := range record.Attestations {
 		attestation := &record.Attestations[index]
+		lengthIndex := len(dst)
 		if attestation.Members == *previous {
 			dst = append(dst, repeatedBitmap)
 		} else {
 			dst = appendBitmap(dst, &attestation.Members)
 		}
-		dst = append(dst, attestation.Signature[:]...)
+		if attestation.Tree == nil {
+			dst = append(dst, attestation.Signature[:]...)
+		} else {
+			dst[lengthIndex] |= leafFlag
+			dst = append(append(binary.BigEndian.AppendUint16(dst, treeNumbers[index]), attestation.Leaf), attestation.Salt[:]...)
+		}
 		previous = &attestation.Members
 	}
 	return dst
@@ -141,12 +158,18 @@ func (e *Encoder) definePath(dst []byte, record *Record) []byte {
 
 // Finish completes the open message, if there is one.
 func (e *Encoder) Finish(dst []byte) []byte {
+	e.forgetTrees()
+	return e.finishMessage(dst)
+}
+
+func (e *Encoder) finishMessage(dst []byte) []byte {
 	if !e.isOpen {
 		return dst
 	}
 	e.isOpen = false
 	e.pathNumbers = e.pathNumbers[:0]
 	e.pathCount = 0
+	e.forgetDefinitions()
 	return bgp.FinishExtension(dst, e.messageStart)
 }
 

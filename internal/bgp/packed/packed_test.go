@@ -57,7 +57,7 @@ func TestVectorsOfTheManual(t *testing.T) {
 		require.Len(t, attestations, len(keyNames))
 		var digester bgpsec.Digester
 		for index := range attestations {
-			AddDigestInput(&digester, &hash, &attestations[index].Members, hops, index, receiverASN)
+			attestations[index].AddDigestInput(&digester, &hash, hops[index:], GetTargetASN(hops, index, receiverASN))
 		}
 		for index, digest := range digester.ComputeDigests() {
 			key, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), vectors[keyNames[index]])

@@ -31,6 +31,7 @@ type Message struct {
 	Paths []Path
 	Sets  []Set
 	Items []Item
+	Trees []*Tree
 
 	attestations []Attestation
 }
@@ -45,6 +46,8 @@ func (m *Message) Parse(body []byte) error {
 	m.Paths = m.Paths[:0]
 	m.Sets = m.Sets[:0]
 	m.Items = m.Items[:0]
+	clear(m.Trees)
+	m.Trees = m.Trees[:0]
 	m.attestations = m.attestations[:0]
 	for input := cryptobyte.String(body); !input.Empty(); {
 		recordType := input[0]
@@ -62,6 +65,8 @@ func (m *Message) Parse(body []byte) error {
 			isValid = input.CopyBytes(m.Sets[len(m.Sets)-1].Hash[:])
 		case recordAnnouncement, recordResign:
 			isValid = m.parseItem(&input, recordType == recordResign)
+		case recordTree:
+			isValid = m.parseTree(&input)
 		}
 		if !isValid {
 			return ErrMalformed
@@ -84,7 +89,7 @@ func parsePath(input *cryptobyte.String, path *Path) bool {
 }
 
 func (m *Message) parseItem(input *cryptobyte.String, isResign bool) bool {
-	var count uint8
+	var count, length uint8
 	var number uint16
 	if isResign && !input.ReadUint8(&count) || !input.ReadUint16(&number) || int(number) >= len(m.Paths) || len(m.Sets) == 0 {
 		return false
@@ -99,13 +104,13 @@ func (m *Message) parseItem(input *cryptobyte.String, isResign bool) bool {
 	item.IsResign = isResign
 	item.attestationStart = len(m.attestations)
 	item.attestationEnd = len(m.attestations) + int(count)
-	if count == 0 || int(count) > len(path.Hops) || !parseBitmap(input, &item.Members, nil) {
+	if count == 0 || int(count) > len(path.Hops) || !input.ReadUint8(&length) || !parseBitmap(input, length, &item.Members, nil) {
 		return false
 	}
 	previous := &item.Members
 	for range count {
 		attestation := pool.ExtendSlice(&m.attestations)
-		if !parseBitmap(input, &attestation.Members, previous) || !input.CopyBytes(attestation.Signature[:]) {
+		if !m.parseAttestation(input, attestation, previous) {
 			return false
 		}
 		previous = &attestation.Members
@@ -113,10 +118,22 @@ func (m *Message) parseItem(input *cryptobyte.String, isResign bool) bool {
 	return true
 }
 
+func (m *Message) parseAttestation(input *cryptobyte.String, attestation *Attestation, previous *Bitmap) bool {
+	var length uint8
+	if !input.ReadUint8(&length) || !parseBitmap(input, length&^leafFlag, &attestation.Members, previous) {
+		return false
+	}
+	if length&leafFlag != 0 {
+		return m.parseLeaf(input, attestation)
+	}
+	attestation.Tree, attestation.Salt, attestation.Leaf = nil, Salt{}, 0
+	return input.CopyBytes(attestation.Signature[:])
+}
+
 // parseBitmap refuses a repetition if previous is nil.
-func parseBitmap(input *cryptobyte.String, bitmap, previous *Bitmap) bool {
-	var octets cryptobyte.String
-	if !input.ReadUint8LengthPrefixed(&octets) || len(octets) > BitmapLength || len(octets) == repeatedBitmap && previous == nil {
+func parseBitmap(input *cryptobyte.String, length uint8, bitmap, previous *Bitmap) bool {
+	var octets []byte
+	if !input.ReadBytes(&octets, int(length)) || len(octets) > BitmapLength || len(octets) == repeatedBitmap && previous == nil {
 		return false
 	}
 	if len(octets) == repeatedBitmap {

@@ -39,6 +39,7 @@ type Inventory struct {
 	// SignatureFormat is packed, bgpsec or mixed, as the lab was created. Empty means bgpsec.
 	SignatureFormat string `json:"signature_format,omitempty"`
 	MaxSetSize      uint16 `json:"max_set_size,omitempty"`
+	BatchSignatures bool   `json:"batch_signatures,omitempty"`
 	// HoldTime and RestartTime are the BGP timers of every router.
 	HoldTime    config.Duration `json:"hold_time"`
 	RestartTime config.Duration `json:"restart_time"`

@@ -126,6 +126,8 @@ type RouteHop struct {
 	Signature []byte `json:"signature,omitempty"`
 	// Members is the 32-octet bitmap of the hop's attestation, if the route is packed.
 	Members []byte `json:"members,omitempty"`
+	// Proof leads from the attestation to the root that Signature signs, if the hop has used a batch signature.
+	Proof []byte `json:"proof,omitempty"`
 	// Result is verified, bad-signature, not-attested, unknown-key, withdrawn-key or unsigned.
 	Result string `json:"result"`
 }

@@ -24,6 +24,7 @@ func newBenchCustomersCommand() *cobra.Command {
 		},
 	}
 	addSeedFlag(command, &options.Seed)
+	options.BatchSignatures = true
 	addFormatFlags(command, &options.FormatOptions, "packed or bgpsec")
 	command.Flags().IntVar(&options.RouteCount, "prefixes", 950_000, "number of prefixes")
 	command.Flags().IntVar(&options.CustomerCount, "customers", 300, "number of signed customers")

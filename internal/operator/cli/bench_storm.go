@@ -46,6 +46,7 @@ func newBenchStormCommand() *cobra.Command {
 		},
 	}
 	addSeedFlag(command, &options.Seed)
+	options.BatchSignatures = true
 	addFormatFlags(command, &options.FormatOptions, "packed, bgpsec or mixed")
 	flags := command.Flags()
 	flags.IntVar(&options.PrefixCount, "prefixes", 950_000, "number of prefixes")

@@ -115,6 +115,7 @@ func addFormatFlags(command *cobra.Command, options *lab.FormatOptions, choices 
 	flags.StringVar((*string)(&options.SignatureFormat), "signature-format", string(lab.DefaultSignatureFormat),
 		"signature `FORMAT`: "+choices)
 	flags.Uint16Var(&options.MaxSetSize, "max-set-size", 0, "at most `N` prefixes under one packed signature (default 256)")
+	flags.BoolVar(&options.BatchSignatures, "batch-signatures", options.BatchSignatures, "let up to 32 packed attestations share a signature")
 }
 
 func printCreatedLab(command *cobra.Command, m *inventory.Inventory) error {

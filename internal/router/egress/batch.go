@@ -40,6 +40,8 @@ const (
 	formatPacked
 	// formatOrigin is formatPacked for a route that the router signs first.
 	formatOrigin
+	// formatUnsupportedTree is formatPacked for a route with a leaf of a tree, if the peer takes packed routes but no trees.
+	formatUnsupportedTree
 )
 
 // Values of selectedRoute.changedCount.
@@ -172,6 +174,9 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 		isFromPeer := source == s.source
 		if member.Group != 0 {
 			key.format = formatPacked
+			if s.sendsPacked && s.mayLackTreeFormat(tx) && tx.HasLeaf(member.Group) {
+				key.format = formatUnsupportedTree
+			}
 		} else if s.originSets != nil && isFirstSigner(tx, path, state) {
 			key.format = formatOrigin
 		}
@@ -340,13 +345,18 @@ func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, 
 // hasSignedForm reports whether the router can send a group's signatures to a peer that takes signed routes.
 func (b *batch) hasSignedForm(routes *group) bool {
 	switch {
-	case routes.format == formatPacked && !b.sender.sendsPacked:
+	case b.sender.lacksFormat(routes.format):
 		return false
 	case b.sender.session.Encoding.Internal:
 		return len(routes.Hops) > 0
 	default:
 		return b.key != nil && len(routes.Hops) < bgpsec.MaxHops
 	}
+}
+
+// lacksFormat reports whether a peer that takes signed routes cannot verify those of format.
+func (s *Sender) lacksFormat(format routeFormat) bool {
+	return format == formatPacked && !s.sendsPacked || format == formatUnsupportedTree
 }
 
 // setSentForm records whether a route that could be signed was sent unsigned, and whether its format was the cause.
@@ -375,7 +385,7 @@ func (b *batch) addAnnouncement(tx *rib.ReadTx, routePosition uint16, groupPosit
 		s.sentPathKeys.Add(route.index)
 	}
 	isUnsigned := target.canBeSigned && !target.isSigned
-	s.setSentForm(route.index, isUnsigned, isUnsigned && target.format == formatPacked && !s.sendsPacked)
+	s.setSentForm(route.index, isUnsigned, isUnsigned && s.lacksFormat(target.format))
 	switch {
 	case !target.isSigned || target.format == formatOrigin:
 		if target.routeCount == 0 {

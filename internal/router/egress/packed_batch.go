@@ -38,6 +38,9 @@ type packedItem struct {
 
 const noItem = -1
 
+// signerItem holds the positions of an item that is its own signer, and of its set.
+type signerItem struct{ item, set int32 }
+
 // itemKey is what routes of the table must share in order to share an item without a comparison.
 type itemKey struct {
 	stored       rib.GroupID
@@ -63,6 +66,8 @@ type packedRoutes struct {
 	// recordedHops are those of the last call of recordSentKeys.
 	recordedHops []bgpsec.Hop
 
+	signerItems []signerItem
+	treeBuilder
 	planBuilder
 	setWords      []setWord
 	originMembers []originMember

@@ -11,6 +11,7 @@ func (b *batch) encodePacked() {
 			*b.getOwnAttestation(int32(position)) = *b.getOwnAttestation(b.items[position].signer)
 		}
 	}
+	b.packedEncoder.ExpectLeaves(b.attestations)
 	messages := b.write.messages
 	for _, isResign := range [...]bool{true, false} {
 		for position := range b.sets {
@@ -54,14 +55,21 @@ func (b *batch) queueAttestations(queue *signingQueue) {
 	for position := range b.items {
 		b.getOwnAttestation(b.items[position].signer).Members.Merge(&b.items[position].members)
 	}
+	b.signerItems = b.signerItems[:0]
 	for position := range b.sets {
-		set := &b.sets[position]
-		for item := set.lastItem; item != noItem; item = b.items[item].previous {
+		for item := b.sets[position].lastItem; item != noItem; item = b.items[item].previous {
 			if b.items[item].signer == item {
-				own := b.getOwnAttestation(item)
-				packed.AddDigestInput(&queue.Digester, &set.hash, &own.Members, b.groups[b.items[item].group].Hops, 0, b.sender.peerASN)
-				queue.addTarget(signatureTarget{signature: &own.Signature})
+				b.signerItems = append(b.signerItems, signerItem{item, int32(position)})
 			}
 		}
+	}
+	if len(b.signerItems) >= minTreeLeafCount && b.sender.sendsTrees && b.sender.pipeline.signsTrees.Load() {
+		b.queueTrees(queue)
+		return
+	}
+	for _, signer := range b.signerItems {
+		own := b.getOwnAttestation(signer.item)
+		own.AddDigestInput(&queue.Digester, &b.sets[signer.set].hash, b.groups[b.items[signer.item].group].Hops, b.sender.peerASN)
+		queue.addTarget(signatureTarget{signature: &own.Signature})
 	}
 }

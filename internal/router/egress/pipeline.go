@@ -50,6 +50,7 @@ type Pipeline struct {
 	// encoderTokens bounds the unsigned bulk batches between dequeue and encoding, and with them memory and lock contention.
 	encoderTokens  chan struct{}
 	signatureCount atomic.Uint64
+	signsTrees     atomic.Bool
 
 	// The table's lock guards the remaining fields.
 	// hintSenders are the senders that add hints to their re-signs.

@@ -14,7 +14,7 @@ import (
 // routes, so it is not applied again. It leaves them queued if some may have to be sent unsigned.
 func (b *batch) dequeueResigns(tx *rib.ReadTx, selected lane, set rib.SetID) {
 	s := b.sender
-	if tx.HasRetiredRoutes() && s.stripsRetiredRoutes() || s.isSigning() && b.key == nil {
+	if tx.HasRetiredRoutes() && s.stripsRetiredRoutes() || s.isSigning() && b.key == nil || s.mayLackTreeFormat(tx) {
 		return
 	}
 	b.findCandidates(tx, selected, set)

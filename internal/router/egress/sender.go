@@ -24,10 +24,10 @@ type Sender struct {
 	source  *rib.Source
 	peerASN uint32
 	// families are those that the session negotiated, and bgpsec those in which the peer takes signed routes.
-	families, bgpsec                      familySet
-	sendsCompact, sendsHints, sendsPacked bool
-	signal                                chan struct{}
-	export                                atomic.Pointer[policy.Export]
+	families, bgpsec                                  familySet
+	sendsCompact, sendsHints, sendsPacked, sendsTrees bool
+	signal                                            chan struct{}
+	export                                            atomic.Pointer[policy.Export]
 	// bulkWriteMutex lets one bulk batch at a time wait for the socket, so an urgent one waits for at most one.
 	bulkWriteMutex sync.Mutex
 	// bulkDequeueMutex does the same for mutex. Its waiters are outside transactions, where they delay no change to the table.
@@ -92,6 +92,7 @@ func (p *Pipeline) AddSender(tx *rib.Tx, session *bgp.Session, source *rib.Sourc
 		p.hintSenders = append(p.hintSenders, s)
 	}
 	s.sendsPacked = s.SendsBGPsec() && session.Features.Has(bgp.FeaturePacked) && session.Encoding.ExtendedMessages
+	s.sendsTrees = s.sendsPacked && session.Features.Has(bgp.FeatureBatchSignatures)
 	p.senders = append(p.senders, s)
 	s.selectOriginSets(export)
 	p.shareSignatures(s.peerASN)

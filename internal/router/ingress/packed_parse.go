@@ -71,6 +71,9 @@ func (p *packedParser) addMessage(body []byte) error {
 	if err := p.message.Parse(body); err != nil {
 		return err
 	}
+	if len(p.message.Trees) > 0 && !p.receiver.session.Features.Has(bgp.FeatureBatchSignatures) {
+		return packed.ErrMalformed
+	}
 	p.forgetBatchPositions()
 	for index := range p.message.Items {
 		item := &p.message.Items[index]

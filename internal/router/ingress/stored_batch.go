@@ -145,7 +145,8 @@ func (b *storedBatch) isUnchanged(tx *rib.ReadTx, entry *entry, route *rib.Route
 	}
 	item := &b.items[entry.item]
 	b.storedAttestations = tx.AppendAttestations(b.storedAttestations[:0], route.Group, bgpsec.MaxHops)
-	return tx.GetSetHash(tx.GetGroupSet(route.Group)) == b.sets[item.set].Hash && slices.Equal(b.storedAttestations, b.getAttestations(item))
+	return tx.GetSetHash(tx.GetGroupSet(route.Group)) == b.sets[item.set].Hash &&
+		slices.EqualFunc(b.storedAttestations, b.getAttestations(item), packed.Attestation.Equal)
 }
 
 // storeEntries overtakes none of the peer's batches, which replace its routes later.

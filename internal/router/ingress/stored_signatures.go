@@ -20,24 +20,29 @@ type SignedHop struct {
 func LoadSignedHops(tx *rib.ReadTx, index rib.Index, route rib.Route, ownASN uint32) (hops []SignedHop) {
 	var path policy.Attributes
 	tx.LoadAccepted(route.Path, &path)
-	var digester bgpsec.Digester
-	var signatures []p256.Signature
+	addHop := func(digest [32]byte, signature p256.Signature) {
+		hop := path.Hops[len(hops)]
+		hops = append(hops, SignedHop{model.KeyID{ASN: hop.ASN, SKI: hop.SKI}, digest, signature})
+	}
 	switch {
 	case len(path.Hops) == 0:
-		return nil
 	case route.Group != 0:
 		set := packed.HashSet(tx.AppendSetEncoding(nil, tx.GetGroupSet(route.Group)))
 		for hopIndex, attestation := range tx.AppendAttestations(nil, route.Group, bgpsec.MaxHops) {
-			packed.AddDigestInput(&digester, &set, &attestation.Members, path.Hops, hopIndex, ownASN)
-			signatures = append(signatures, attestation.Signature)
+			digest, isProven := attestation.ComputeSignedDigest(&set, path.Hops[hopIndex:], packed.GetTargetASN(path.Hops, hopIndex, ownASN))
+			if isProven {
+				addHop(digest, *attestation.GetSignature())
+			} else {
+				addHop(digest, p256.Signature{}) // No key verifies r = 0.
+			}
 		}
 	default:
-		signatures = tx.AppendSignatures(nil, route)
+		var digester bgpsec.Digester
+		signatures := tx.AppendSignatures(nil, route)
 		digester.AddInputs(bgpsec.Path{Hops: path.Hops, Signatures: signatures}, len(path.Hops), ownASN, tx.GetPrefix(index))
-	}
-	for hopIndex, digest := range digester.ComputeDigests() {
-		hop := path.Hops[hopIndex]
-		hops = append(hops, SignedHop{model.KeyID{ASN: hop.ASN, SKI: hop.SKI}, digest, signatures[hopIndex]})
+		for hopIndex, digest := range digester.ComputeDigests() {
+			addHop(digest, signatures[hopIndex])
+		}
 	}
 	return hops
 }

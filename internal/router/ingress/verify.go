@@ -101,6 +101,7 @@ type verifier struct {
 	items    []p256.VerifyItem
 	keys     []*Key
 	distinct distinctChecks
+	leaves   leafChecks
 }
 
 var verifierPool pool.Pool[verifier]
@@ -126,15 +127,22 @@ func (v *verifier) addCheck(key *Key, signature *p256.Signature) *p256.VerifyIte
 func (v *verifier) addAttestations(path *receivedPath, set *packed.SetHash, attestations []packed.Attestation, ownASN uint32) int32 {
 	first := int32(len(v.items))
 	for hop := range attestations {
-		packed.AddDigestInput(&v.Digester, set, &attestations[hop].Members, path.Hops, hop, ownASN)
-		v.addCheck(path.keys[hop], &attestations[hop].Signature)
+		attestation := &attestations[hop]
+		targetASN := packed.GetTargetASN(path.Hops, hop, ownASN)
+		attestation.AddDigestInput(&v.Digester, set, path.Hops[hop:], targetASN)
+		if attestation.Tree != nil {
+			v.leaves.addLeaf(len(v.items), attestation, targetASN)
+		}
+		v.addCheck(path.keys[hop], attestation.GetSignature())
 	}
 	return first
 }
 
 // runChecks sets Valid in each item. aggregateFailed is as for p256.VerifyBatch.
 func (v *verifier) runChecks(pipeline *Pipeline) (aggregateFailed bool) {
-	for index, digest := range v.ComputeDigests() {
+	digests := v.ComputeDigests()
+	v.leaves.resolveLeaves(digests, v.items)
+	for index, digest := range digests {
 		item := &v.items[index]
 		item.Digest = digest
 		item.Key = v.keys[index].findPublicKey(item)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/pool"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/bgp/packed"
@@ -29,6 +30,7 @@ type builder struct {
 	attestations     []packed.Attestation
 	members          [][packed.BitmapLength]byte
 	set              []byte
+	proofs           [][]byte
 }
 
 func (b *builder) setTime(now time.Time) {
@@ -95,10 +97,18 @@ func (b *builder) addAttestations(tx *rib.ReadTx, group rib.GroupID, body *trans
 	b.signatures = b.signatures[:0]
 	b.members = b.members[:0]
 	for index := range b.attestations {
-		b.signatures = append(b.signatures, b.attestations[index].Signature)
+		b.signatures = append(b.signatures, *b.attestations[index].GetSignature())
 		b.members = append(b.members, b.attestations[index].Members.Encode())
 	}
 	body.Set, body.Members, body.Signatures = b.set, b.members, b.signatures
+	if tx.HasLeaf(group) {
+		b.proofs = b.proofs[:0]
+		for index := range b.attestations {
+			proof := pool.ExtendSlice(&b.proofs)
+			*proof = b.attestations[index].AppendProof((*proof)[:0])
+		}
+		body.Proofs = b.proofs
+	}
 }
 
 // AppendHops appends the hops of a signed path, or one hop for each ASN of an unsigned one.

@@ -9,27 +9,68 @@ import (
 	"pathseal.example/pathseal/internal/crypto/p256"
 )
 
-// storedAttestation is the stored form of an attestation. If isSingle, it ends before members.
+// storedAttestation starts a storedSignature or a storedLeaf. If isSingle, those end before members.
 type storedAttestation struct {
 	referenceCount uint32
 	// isLive is always true. It makes the first word at least 1<<32, which that of a released block is not.
 	isLive bool
 	// isSingle means that the bitmap has only the bit of position.
-	isSingle  bool
-	position  uint8
+	isSingle bool
+	position uint8
+	// leafNumber is 0 in a storedSignature, and otherwise one more than the index of the leaf.
+	leafNumber uint8
+}
+
+// storedSignature is the stored form of an attestation with its own signature.
+type storedSignature struct {
+	storedAttestation
 	signature p256.Signature
 	members   packed.Bitmap
 }
 
+// storedLeaf is the stored form of an attestation that is a leaf of a tree.
+type storedLeaf struct {
+	storedAttestation
+	salt     packed.Salt
+	treeSlot uint32
+	members  packed.Bitmap
+}
+
 const (
-	attestationWords       = int(unsafe.Sizeof(storedAttestation{})) / wordSize
-	singleAttestationWords = int(unsafe.Offsetof(storedAttestation{}.members)) / wordSize
+	attestationWords = int(unsafe.Sizeof(storedSignature{})) / wordSize
+	leafWords        = int(unsafe.Sizeof(storedLeaf{})) / wordSize
+	bitmapWords      = packed.BitmapLength / wordSize
 )
+
+func (a *storedAttestation) isLeaf() bool { return a.leafNumber != 0 }
+
+func (a *storedAttestation) asLeaf() *storedLeaf { return (*storedLeaf)(unsafe.Pointer(a)) }
+
+func (a *storedAttestation) asSignature() *storedSignature {
+	return (*storedSignature)(unsafe.Pointer(a))
+}
+
+// getMembers requires that isSingle is false.
+func (a *storedAttestation) getMembers() *packed.Bitmap {
+	if a.isLeaf() {
+		return &a.asLeaf().members
+	}
+	return &a.asSignature().members
+}
+
+// countWords returns the size of an attestation's block if that has a bitmap.
+func countWords(attestation *packed.Attestation) int {
+	if attestation.Tree != nil {
+		return leafWords
+	}
+	return attestationWords
+}
 
 // attestationStore holds the attestations of all sources. Announced ones for several prefixes are interned, because the
 // groups that single changes split off repeat them. Those for one prefix, and the new ones of a re-sign, seldom recur.
 type attestationStore struct {
 	words arena
+	trees treeStore
 	// cache finds most interned attestations. A re-sign does not remove those that it releases, which would cost a cache miss each.
 	cache array[attestationBucket]
 	// count includes singleCount.
@@ -51,11 +92,16 @@ func (s *attestationStore) getStored(offset uint32) *storedAttestation {
 
 func (s *attestationStore) load(offset uint32) (loaded packed.Attestation) {
 	stored := s.getStored(offset)
-	loaded.Signature = stored.signature
+	if stored.isLeaf() {
+		leaf := stored.asLeaf()
+		loaded.Tree, loaded.Salt, loaded.Leaf = s.trees.slots[leaf.treeSlot].tree, leaf.salt, stored.leafNumber-1
+	} else {
+		loaded.Signature = stored.asSignature().signature
+	}
 	if stored.isSingle {
 		loaded.Members.Add(stored.position)
 	} else {
-		loaded.Members = stored.members
+		loaded.Members = *stored.getMembers()
 	}
 	return loaded
 }
@@ -63,19 +109,26 @@ func (s *attestationStore) load(offset uint32) (loaded packed.Attestation) {
 // add stores an attestation, with a reference.
 func (s *attestationStore) add(attestation *packed.Attestation) (offset uint32) {
 	isSingle := attestation.Members.Count() == 1
+	wordCount := countWords(attestation)
 	if isSingle {
-		offset = s.words.allocate(singleAttestationWords)
-		s.getStored(offset).position = uint8(attestation.Members.GetLimit() - 1)
+		wordCount -= bitmapWords
+	}
+	offset = s.words.allocate(wordCount)
+	stored := s.getStored(offset)
+	*stored = storedAttestation{referenceCount: 1, isLive: true, isSingle: isSingle}
+	if attestation.Tree != nil {
+		stored.leafNumber = attestation.Leaf + 1
+		leaf := stored.asLeaf()
+		leaf.salt, leaf.treeSlot = attestation.Salt, s.trees.acquireSlot(attestation.Tree)
+	} else {
+		stored.asSignature().signature = attestation.Signature
+	}
+	if isSingle {
+		stored.position = uint8(attestation.Members.GetLimit() - 1)
 		s.singleCount++
 	} else {
-		offset = s.words.allocate(attestationWords)
-		s.getStored(offset).members = attestation.Members
+		*stored.getMembers() = attestation.Members
 	}
-	stored := s.getStored(offset)
-	stored.referenceCount = 1
-	stored.isLive = true
-	stored.isSingle = isSingle
-	stored.signature = attestation.Signature
 	s.count++
 	return offset
 }
@@ -88,10 +141,10 @@ func (s *attestationStore) intern(attestation *packed.Attestation) uint32 {
 	if s.count-s.singleCount >= maxBucketLoad*len(s.cache.items) {
 		s.growCache()
 	}
-	hash := maphash.Comparable(hashSeed, *attestation) >> 32
+	hash := hashAttestation(attestation)
 	bucket := s.getBucket(hash)
 	for _, slot := range bucket {
-		if offset := uint32(slot); slot>>32 == hash && s.isLive(offset) && s.load(offset) == *attestation {
+		if offset := uint32(slot); slot>>32 == hash && s.isLive(offset, countWords(attestation)) && s.load(offset).Equal(*attestation) {
 			s.getStored(offset).referenceCount++
 			return offset
 		}
@@ -101,9 +154,19 @@ func (s *attestationStore) intern(attestation *packed.Attestation) uint32 {
 	return offset
 }
 
-// isLive reports whether an offset from the cache is that of a stored attestation.
-func (s *attestationStore) isLive(offset uint32) bool {
-	return s.words.isBlock(offset, attestationWords) && s.words.items[offset] >= 1<<32
+// hashAttestation returns 32 bits, which do not depend on the part of a tree that the attestation holds.
+func hashAttestation(attestation *packed.Attestation) uint64 {
+	type content struct {
+		members   packed.Bitmap
+		signature p256.Signature
+		salt      packed.Salt
+	}
+	return maphash.Comparable(hashSeed, content{attestation.Members, *attestation.GetSignature(), attestation.Salt}) >> 32
+}
+
+// isLive reports whether an offset from the cache is that of a stored attestation of wordCount words.
+func (s *attestationStore) isLive(offset uint32, wordCount int) bool {
+	return s.words.isBlock(offset, wordCount) && s.words.items[offset] >= 1<<32
 }
 
 // growCache splits each bucket in two.
@@ -145,6 +208,9 @@ func (s *attestationStore) releaseAll(offsets []uint32) {
 		}
 		if stored.isSingle {
 			s.singleCount--
+		}
+		if stored.isLeaf() {
+			s.trees.releaseSlot(stored.asLeaf().treeSlot)
 		}
 		s.words.release(offset)
 		s.count--

@@ -110,7 +110,7 @@ func (t *Tx) acquireGroup(index Index, route *Announcement, isPending bool) Grou
 // haveEqualAttestations reports whether two groups with the same path have the same set and equal attestations.
 func (t *ReadTx) haveEqualAttestations(left, right *packedGroup) bool {
 	return left.set == right.set && slices.EqualFunc(left.getAttestations(), right.getAttestations(), func(left, right uint32) bool {
-		return left == right || t.attestations.load(left) == t.attestations.load(right)
+		return left == right || t.attestations.load(left).Equal(t.attestations.load(right))
 	})
 }
 

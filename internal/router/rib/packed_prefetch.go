@@ -36,10 +36,11 @@ func (t *ReadTx) prefetchGroups(groups []uint32) {
 	}
 	t.sets.words.prefetchWords(offsets)
 	offsets = offsets[:0]
+	lastWord := uint32(len(t.attestations.words.items) - 1) // The block of a leaf is shorter, and can end the arena.
 	for _, id := range groups {
 		group := t.getGroup(GroupID(id))
 		for _, offset := range group.getAttestations()[:group.changedHopCount] {
-			offsets = append(offsets, offset, offset+uint32(singleAttestationWords-1))
+			offsets = append(offsets, offset, min(offset+uint32(attestationWords-bitmapWords-1), lastWord))
 		}
 	}
 	t.attestations.words.prefetchWords(offsets)

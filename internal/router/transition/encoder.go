@@ -153,6 +153,12 @@ func (e *Encoder) appendMembers(route *Route) {
 	for index := range route.Members {
 		e.buffer = append(e.buffer, route.Members[index][:]...)
 	}
+	if len(route.Proofs) > 0 {
+		e.beginRecord(kindProofs)
+		for _, proof := range route.Proofs {
+			e.buffer = append(binary.AppendUvarint(e.buffer, uint64(len(proof))), proof...)
+		}
+	}
 }
 
 func (e *Encoder) definePeer(name string) uint64 {

@@ -34,6 +34,7 @@ type Reader struct {
 	// The remaining fields belong to the next route record.
 	nextSet          []byte
 	nextMembers      [][bitmapSize]byte
+	nextProofs       [][]byte
 	nextRetiredFlags byte
 }
 
@@ -126,6 +127,11 @@ func (r *Reader) decodeRecord(kind Kind) Kind {
 		r.decodeSet()
 	case kind == kindMembers:
 		r.decodeMembers()
+	case kind == kindProofs:
+		r.nextProofs = make([][]byte, len(r.nextMembers))
+		for index := range r.nextProofs {
+			r.nextProofs[index] = slices.Clone(r.readSized())
+		}
 	case kind == kindRetired:
 		r.nextRetiredFlags = r.readBytes(1)[0]
 	case kind == kindPath:
@@ -169,6 +175,7 @@ func (r *Reader) decodeMembers() {
 	}
 	r.nextSet = r.sets[slot]
 	r.nextMembers = r.nextMembers[:0]
+	r.nextProofs = nil
 	for range count {
 		r.nextMembers = append(r.nextMembers, [bitmapSize]byte(r.readBytes(bitmapSize)))
 	}
@@ -219,6 +226,7 @@ func (r *Reader) decodeRoute(kind Kind, fields *routeFields) {
 	if r.nextSet != nil {
 		route.Set = r.nextSet
 		route.Members = r.nextMembers
+		route.Proofs = r.nextProofs
 		r.nextSet = nil
 		r.failed = r.failed || len(route.Members) != len(route.Hops) || states&flagSignatures == 0
 	}

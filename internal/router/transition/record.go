@@ -46,6 +46,7 @@ const (
 	kindSet     // defines the next slot of a packed route's prefix set, or with no content clears all slots
 	kindMembers // holds the set slot and the bitmaps of the KindRoute record that follows
 	kindRetired // says which states of the KindRoute or KindBest record that follows are model.RouteRetired, not model.RouteValid
+	kindProofs  // holds the proofs of the KindRoute record that follows
 )
 
 func (k Kind) hasEvent() bool { return k >= KindStart && k <= KindEnd || k == KindFallback }
@@ -108,6 +109,8 @@ type Route struct {
 	// Set is the encoded prefix set of a packed route, and Members holds each hop's bitmap. They are set with Signatures.
 	Set     []byte
 	Members [][32]byte
+	// Proofs is empty unless a hop's attestation is a leaf of a tree. It then has one element per hop, which is empty for the other hops.
+	Proofs [][]byte
 }
 
 // ViewKey is a router key with its uncompressed public point.

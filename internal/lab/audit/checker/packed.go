@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"pathseal.example/pathseal/internal/router/transition"
 )
@@ -17,6 +18,10 @@ const (
 	attestationLabel  = "\x00\x00\x00\x00Pathseal packed 1"
 	maxSetSize        = 256
 	maxPackedHopCount = 42
+
+	rootLabel           = "\x00\x00\x00\x00Pathseal tree 1"
+	nodeSize, leafCount = 16, 32
+	proofSize           = 113
 )
 
 // findSetMember returns the position of prefix in the encoded set, and the set's size.
@@ -70,6 +75,9 @@ func checkMembership(route *transition.Route) error {
 		return err
 	}
 	for index, hop := range route.Hops {
+		if proof := getProof(route, index); len(proof) > 0 && (len(proof) != proofSize || proof[nodeSize] >= leafCount) {
+			return fmt.Errorf("has a malformed proof of AS%d", hop.ASN)
+		}
 		if !hasBit(&route.Members[index], position) {
 			return fmt.Errorf("is not among the members that AS%d attests", hop.ASN)
 		}
@@ -84,8 +92,12 @@ func checkMembership(route *transition.Route) error {
 
 // encodeAttested returns the octets whose SHA-256 the signer of hops[0] signs. hops ends with the origin.
 func encodeAttested(set []byte, members *[32]byte, hops []transition.Hop, targetASN uint32) []byte {
-	setHash := sha256.Sum256(set)
 	data := append(make([]byte, 0, 512), attestationLabel...)
+	return binary.BigEndian.AppendUint32(appendAttestedRoutes(data, set, members, hops), targetASN)
+}
+
+func appendAttestedRoutes(data, set []byte, members *[32]byte, hops []transition.Hop) []byte {
+	setHash := sha256.Sum256(set)
 	data = append(data, setHash[:]...)
 	data = append(data, members[:]...)
 	data = append(data, byte(len(hops)))
@@ -94,11 +106,37 @@ func encodeAttested(set []byte, members *[32]byte, hops []transition.Hop, target
 		data = append(data, hop.PCount, hop.Flags)
 		data = append(data, hop.SKI[:]...)
 	}
-	return binary.BigEndian.AppendUint32(data, targetASN)
+	return data
+}
+
+// getProof returns nothing if the hop at index has signed its attestation directly.
+func getProof(route *transition.Route, index int) []byte {
+	if len(route.Proofs) == 0 {
+		return nil
+	}
+	return route.Proofs[index]
+}
+
+// encodeRoot is encodeAttested for an attestation with a proof of proofSize octets.
+func encodeRoot(proof, set []byte, members *[32]byte, hops []transition.Hop, targetASN uint32) []byte {
+	seed, number, salt := proof[:nodeSize], leafCount+proof[nodeSize], proof[nodeSize+1:][:nodeSize]
+	hash := sha256.Sum256(appendAttestedRoutes(slices.Concat(seed, []byte{number}, salt), set, members, hops))
+	for sibling := range slices.Chunk(proof[2*nodeSize+1:], nodeSize) {
+		left, right := hash[:nodeSize], sibling
+		if number%2 == 1 {
+			left, right = right, left
+		}
+		number /= 2
+		hash = sha256.Sum256(slices.Concat(seed, []byte{number}, left, right))
+	}
+	return binary.BigEndian.AppendUint32(slices.Concat([]byte(rootLabel), seed, hash[:nodeSize]), targetASN)
 }
 
 // computeHopDigest returns the hash that route.Signatures[index] signs, in the route's format.
 func computeHopDigest(route *transition.Route, index int, targetASN uint32) [sha256.Size]byte {
+	if proof := getProof(route, index); len(proof) == proofSize {
+		return sha256.Sum256(encodeRoot(proof, route.Set, &route.Members[index], route.Hops[index:], targetASN))
+	}
 	if route.Set != nil {
 		return sha256.Sum256(encodeAttested(route.Set, &route.Members[index], route.Hops[index:], targetASN))
 	}

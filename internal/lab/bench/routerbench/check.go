@@ -140,13 +140,12 @@ func (c *outputChecker) checkBGPsecPath(index int, path bgpsec.Path) (err error)
 		offsets = offsets[:1]
 	}
 	for hop, offset := range offsets {
-		err = errors.Join(err, c.verifySignature(path.Hops[hop].ASN, input[offset:], &path.Signatures[hop]))
+		err = errors.Join(err, c.verifySignature(path.Hops[hop].ASN, sha256.Sum256(input[offset:]), &path.Signatures[hop]))
 	}
 	return err
 }
 
-func (c *outputChecker) verifySignature(asn uint32, input []byte, signature *p256.Signature) error {
-	digest := sha256.Sum256(input)
+func (c *outputChecker) verifySignature(asn uint32, digest [sha256.Size]byte, signature *p256.Signature) error {
 	if !ecdsa.VerifyASN1(&c.keys[asn-routerASN].standard.PublicKey, digest[:], signature.AppendDER(nil)) {
 		return fmt.Errorf("the signature of AS%d is invalid", asn)
 	}
@@ -198,8 +197,11 @@ func (c *outputChecker) checkPackedItem(item *packed.Item, set *prefixSet, hops 
 	}
 	targetASN := c.targetASN
 	for hop, attestation := range attestations[:verifiedCount] {
-		input := packed.AppendDigestInput(nil, &set.Hash, &attestation.Members, hops[hop:], targetASN)
-		if err := c.verifySignature(hops[hop].ASN, input, &attestation.Signature); err != nil {
+		digest, isProven := attestation.ComputeSignedDigest(&set.Hash, hops[hop:], targetASN)
+		if !isProven {
+			return fmt.Errorf("the set of %s: the tree of AS%d lacks its attestation", getPrefix(set.routeIndexes[0]), hops[hop].ASN)
+		}
+		if err := c.verifySignature(hops[hop].ASN, digest, attestation.GetSignature()); err != nil {
 			return fmt.Errorf("the set of %s: %w", getPrefix(set.routeIndexes[0]), err)
 		}
 		targetASN = hops[hop].ASN

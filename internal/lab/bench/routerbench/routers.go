@@ -69,6 +69,7 @@ func (t *testbed) writeRouterConfig(cacheData *rtr.Data, peers ...router.PeerCon
 	}
 	if w.kind == kindAgedPacked {
 		settings.SignatureFormat, settings.MaxSetSize = model.FormatPacked, w.options.MaxSetSize
+		settings.BatchSignatures = w.options.BatchSignatures
 	}
 	configPath := filepath.Join(t.directory, "router.toml")
 	return []string{supervisor.FindNodeExecutable(), "router", "run", "--config", configPath}, config.Write(configPath, settings)

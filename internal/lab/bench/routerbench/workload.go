@@ -87,6 +87,9 @@ func (w *workload) getCapabilities() bgp.Capabilities {
 	if w.kind == kindAgedPacked {
 		capabilities.Features, capabilities.ExtendedMessage = bgp.FeaturePacked, true
 	}
+	if w.kind == kindAgedPacked && w.options.BatchSignatures {
+		capabilities.Features |= bgp.FeatureBatchSignatures
+	}
 	return capabilities
 }
 

@@ -17,6 +17,7 @@ import (
 type Tables struct {
 	SignatureFormat string `json:"signature_format"`
 	MaxSetSize      uint16 `json:"max_set_size,omitempty"`
+	BatchSignatures bool   `json:"batch_signatures,omitempty"`
 	// AgeingSeconds is 0 for a fresh table.
 	AgeingSeconds        float64 `json:"ageing_seconds"`
 	SignedRouteCount     int     `json:"signed_route_count"`
@@ -53,6 +54,7 @@ func describeTables(ctx context.Context, m *inventory.Inventory) (Tables, error)
 		return Tables{}, err
 	}
 	tables := Tables{SignatureFormat: cmp.Or(m.SignatureFormat, string(model.FormatBGPsec)), MaxSetSize: m.MaxSetSize}
+	tables.BatchSignatures = m.BatchSignatures
 	for _, sum := range sums {
 		tables.SignedRouteCount += sum("received_routes", "valid")
 		tables.PrefixSetCount += sum("prefix_sets", "")
