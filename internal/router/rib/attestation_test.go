@@ -65,7 +65,7 @@ func TestOnlyOffsetsOfStoredAttestationsAreLive(t *testing.T) {
 	}
 	listLive := func() (offsets []uint32) {
 		for offset := range uint32(3 * pageWords) {
-			if store.isLive(offset) {
+			if store.isLive(offset, attestationWords) || store.isLive(offset, leafWords) {
 				offsets = append(offsets, offset)
 			}
 		}
