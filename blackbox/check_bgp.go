@@ -29,7 +29,8 @@ func (c *checker) verifyPath(targetASN uint32, route update) bool {
 		key := c.keys[h.SKI]
 		digest := computeHopDigest(targetASN, route.Hops[index:], route.Prefix, route.Set)
 		cacheKey := h.SKI + string(digest) + string(h.Signature)
-		if key == nil || key.asn != h.ASN || h.Count == 0 || !verified[cacheKey] && !ecdsa.VerifyASN1(key.publicKey, digest, h.Signature) {
+		if digest == nil || key == nil || key.asn != h.ASN || h.Count == 0 ||
+			!verified[cacheKey] && !ecdsa.VerifyASN1(key.publicKey, digest, h.Signature) {
 			return false
 		}
 		verified[cacheKey] = true

@@ -13,7 +13,7 @@ import (
 // The signature formats of a lab. In a mixed one, half of the signing routers have each of the others.
 const formatPacked, formatBGPsec, formatMixed = "packed", "bgpsec", "mixed"
 
-var formatSettingPattern = regexp.MustCompile(`(?m)^(signature_format|max_set_size) = .*\n`)
+var formatSettingPattern = regexp.MustCompile(`(?m)^(signature_format|max_set_size|batch_signatures) = .*\n`)
 
 // formatChange is a reload that gave a router the other format. Its effects end at the next checkpoint.
 type formatChange struct {
@@ -38,7 +38,7 @@ func (t *topology) assignFormats(format string, random *rand.Rand) {
 
 func replaceFormat(settings string, isPacked bool) string {
 	format := map[bool]string{true: formatPacked, false: formatBGPsec}[isPacked]
-	return fmt.Sprintf("signature_format = %q\n", format) + formatSettingPattern.ReplaceAllString(settings, "")
+	return fmt.Sprintf("signature_format = %q\nbatch_signatures = %t\n", format, isPacked) + formatSettingPattern.ReplaceAllString(settings, "")
 }
 
 // isPacked reports whether a router's setting at instant was the packed format.

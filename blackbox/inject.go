@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -27,7 +28,7 @@ var mutations = []string{
 
 var packedMutations = []string{
 	"origin_omits_member", "sender_omits_member", "change_origin_members", "bit_beyond_set", "unsorted_set", "repeated_member",
-	"bgpsec_signature",
+	"bgpsec_signature", "leaf_with_other_salt", "leaf_outside_tree",
 }
 
 // injectedRoute builds an UPDATE for a receiving router, or returns nil if that router gets none.
@@ -87,6 +88,9 @@ func encodeInjection(route injection, targetASN uint32, originKey, senderKey *ec
 	}
 	signHop := func(index int, key *ecdsa.PrivateKey, targetASN uint32, prefix netip.Prefix, set *prefixSet) {
 		hops[index].SKI = computeSKI(key)
+		if index == 1 && route.IsLeaf {
+			hops[index].Leaf = newSingleLeaf(hops[index:], set)
+		}
 		// Signatures are deterministic, so a forgery shares its unchanged hops with the route that it replaces.
 		hops[index].Signature, _ = key.Sign(nil, computeHopDigest(targetASN, hops[index:], prefix, set), crypto.SHA256)
 	}
@@ -117,6 +121,11 @@ func encodeInjection(route injection, targetASN uint32, originKey, senderKey *ec
 		hops[1].Count++
 	case "change_origin_members":
 		hops[1].Members = newBitmap(0)
+	case "leaf_with_other_salt":
+		hops[1].Leaf.Salt[0]++
+	case "leaf_outside_tree":
+		hops[1].Members = newBitmap(0)
+		hops[1].Leaf = newSingleLeaf(hops[1:], set)
 	case "zero_prepend_count":
 		hops[0].Count = 0
 	case "wrong_target_as":
@@ -145,6 +154,9 @@ func encodeInjection(route injection, targetASN uint32, originKey, senderKey *ec
 func (l *lab) injectValidRoutes(receivers []*router, originKey *ecdsa.PrivateKey) {
 	for _, isPacked := range l.Topology.listInjectedFormats() {
 		l.injectRoute(receivers, originKey, injection{IsPacked: isPacked})
+		if isPacked {
+			l.injectRoute(receivers, originKey, injection{IsPacked: true, IsLeaf: true})
+		}
 	}
 }
 
@@ -152,7 +164,9 @@ func (l *lab) injectValidRoutes(receivers []*router, originKey *ecdsa.PrivateKey
 func (l *lab) injectForgeries(receivers []*router, replaces bool) {
 	for _, isPacked := range l.Topology.listInjectedFormats() {
 		for _, mutation := range slices.Concat(mutations, map[bool][]string{true: packedMutations}[isPacked]) {
-			l.injectRoute(receivers, l.readSigningKey(originRouter), injection{Mutation: mutation, Replaces: replaces, IsPacked: isPacked})
+			l.injectRoute(receivers, l.readSigningKey(originRouter), injection{
+				Mutation: mutation, Replaces: replaces, IsPacked: isPacked, IsLeaf: strings.HasPrefix(mutation, "leaf_"),
+			})
 		}
 	}
 }
@@ -176,7 +190,7 @@ func (l *lab) injectRoute(receivers []*router, originKey *ecdsa.PrivateKey, rout
 		})
 	}
 	if route.Replaces {
-		queueRoute(injection{Prefix: route.Prefix, IsPacked: route.IsPacked})
+		queueRoute(injection{Prefix: route.Prefix, IsPacked: route.IsPacked, IsLeaf: route.IsLeaf})
 		time.Sleep(2 * pollInterval)
 	}
 	queueRoute(route)

@@ -95,9 +95,13 @@ func encodeHops(hops []hop) []byte {
 }
 
 // computeHopDigest returns what hops[0] signs: an attestation on set, or a BGPsec signature if set is nil.
+// It returns nil for a leaf that its tree lacks.
 func computeHopDigest(targetASN uint32, hops []hop, prefix netip.Prefix, set *prefixSet) []byte {
 	if set == nil {
 		return computeDigest(targetASN, hops, prefix)
+	}
+	if hops[0].Leaf != nil {
+		return hops[0].Leaf.computeRootDigest(targetASN, hops, set)
 	}
 	digest := sha256.Sum256(slices.Concat([]byte(attestationLabel), set.Hash[:], hops[0].Members, encodeHops(hops),
 		encodeUint32(targetASN)))
@@ -123,7 +127,8 @@ func convertFromDER(der []byte) []byte {
 }
 
 func encodePackedCapabilities() []byte {
-	return slices.Concat([]byte{capabilityExtendedMessage, 0, capabilityPathseal, 8}, []byte("PSFT"), encodeUint32(featurePacked))
+	return slices.Concat([]byte{capabilityExtendedMessage, 0, capabilityPathseal, 8}, []byte("PSFT"),
+		encodeUint32(featurePacked|featureBatchSignatures))
 }
 
 func encodeFeatureMessage(subtype byte, fields ...[]byte) []byte {
@@ -137,11 +142,18 @@ func encodePackedAnnouncement(prefix netip.Prefix, set *prefixSet, hops []hop) [
 		encodeAttribute(flagTransitive, attributeNextHop, []byte{192, 0, 2, 1}))
 	template := slices.Concat(encodeUint16(0), encodeUint16(len(attributes)), attributes, []byte{0})
 	announcement := slices.Concat([]byte{recordAnnouncement, 0, 0, bitmapSize}, newBitmap(slices.Index(set.members, prefix)))
+	var trees [][]byte
 	for _, h := range hops {
-		announcement = slices.Concat(announcement, []byte{bitmapSize}, h.Members, convertFromDER(h.Signature))
+		if h.Leaf == nil {
+			announcement = slices.Concat(announcement, []byte{bitmapSize}, h.Members, convertFromDER(h.Signature))
+			continue
+		}
+		announcement = slices.Concat(announcement, []byte{leafFlag | bitmapSize}, h.Members, encodeUint16(len(trees)),
+			[]byte{byte(h.Leaf.Index)}, h.Leaf.Salt)
+		trees = append(trees, encodeSingleTree(h))
 	}
 	return encodeFeatureMessage(subtypePackedRoutes, []byte{recordSetDefinition}, encodeUint16(len(set.encoding)), set.encoding,
-		[]byte{recordPath}, encodeHops(hops), encodeUint16(len(template)), template, announcement)
+		[]byte{recordPath}, encodeHops(hops), encodeUint16(len(template)), template, slices.Concat(trees...), announcement)
 }
 
 // requireFormat panics, which fails the round, if a router's message violates the manual.
@@ -152,8 +164,7 @@ func requireFormat(holds bool, format string, values ...any) {
 }
 
 // readShortBitmap returns previous for length 0.
-func (c *cursor) readShortBitmap(previous []byte) []byte {
-	length := c.readInteger(1)
+func (c *cursor) readShortBitmap(length int, previous []byte) []byte {
 	requireFormat(length <= bitmapSize && (length > 0 || previous != nil), "short bitmap has length %d", length)
 	if length == 0 {
 		return previous
@@ -191,14 +202,20 @@ func (c *cursor) readPath() (path packedPath) {
 }
 
 // readAttestations returns the members that a record names, and the first count of hops with their attestations.
-func (c *cursor) readAttestations(hops []hop, count int) (members []byte, attested []hop) {
-	members = c.readShortBitmap(nil)
+func (c *cursor) readAttestations(hops []hop, count int, trees []*merkleTree) (members []byte, attested []hop) {
+	members = c.readShortBitmap(c.readInteger(1), nil)
 	attested = slices.Clone(hops[:count])
 	bitmap := members
 	for index := range attested {
-		bitmap = c.readShortBitmap(bitmap)
+		length := c.readInteger(1)
+		bitmap = c.readShortBitmap(length&^leafFlag, bitmap)
 		attested[index].Members = bitmap
-		attested[index].Signature = convertToDER(c.readBytes(64))
+		if length&leafFlag == 0 {
+			attested[index].Signature = convertToDER(c.readBytes(64))
+		} else {
+			attested[index].Leaf = c.readLeaf(trees)
+			attested[index].Signature = attested[index].Leaf.Tree.signature
+		}
 	}
 	return members, attested
 }

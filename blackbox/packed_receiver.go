@@ -41,11 +41,14 @@ func (r *packedReceiver) storeRoutes(updates ...update) {
 // requests is the body of the reply of subtype 0x31, if one is needed.
 func (r *packedReceiver) decodeRoutes(body cursor, template update) (updates []update, requests []byte) {
 	var paths []packedPath
+	var trees []*merkleTree
 	var setHash []byte
 	for len(body) > 0 {
 		switch recordType := body.readInteger(1); recordType {
 		case recordPath:
 			paths = append(paths, body.readPath())
+		case recordTree:
+			trees = append(trees, body.readTree())
 		case recordSetDefinition:
 			template.Set = body.readSet()
 			setHash = template.Set.Hash[:]
@@ -54,7 +57,7 @@ func (r *packedReceiver) decodeRoutes(body cursor, template update) (updates []u
 			template.Set = r.sets[[sha256.Size]byte(setHash)]
 		case recordAnnouncement, recordResign:
 			requireFormat(setHash != nil, "record of type %d precedes the first set", recordType)
-			routes, missing := r.decodeRecord(&body, recordType == recordResign, paths, template)
+			routes, missing := r.decodeRecord(&body, recordType == recordResign, paths, trees, template)
 			r.storeRoutes(routes...)
 			updates = append(updates, routes...)
 			if missing != nil {
@@ -68,7 +71,9 @@ func (r *packedReceiver) decodeRoutes(body cursor, template update) (updates []u
 }
 
 // decodeRecord reads an announcement or a re-sign on template.Set. missing is nil, or the bitmap of the members to request.
-func (r *packedReceiver) decodeRecord(body *cursor, isResign bool, paths []packedPath, template update) (updates []update, missing []byte) {
+func (r *packedReceiver) decodeRecord(
+	body *cursor, isResign bool, paths []packedPath, trees []*merkleTree, template update,
+) (updates []update, missing []byte) {
 	changedCount := 0
 	if isResign {
 		changedCount = body.readInteger(1)
@@ -78,7 +83,7 @@ func (r *packedReceiver) decodeRecord(body *cursor, isResign bool, paths []packe
 	if !isResign {
 		changedCount = len(path.hops)
 	}
-	members, changed := body.readAttestations(path.hops, changedCount)
+	members, changed := body.readAttestations(path.hops, changedCount, trees)
 	if template.Set == nil {
 		return nil, members
 	}

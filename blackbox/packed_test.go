@@ -28,7 +28,9 @@ func TestPackedVectorsOfTheManual(t *testing.T) {
 	if updates, requests := receiver.decodeRoutes(vectors["resign"][23:], update{}); updates != nil || len(requests) != 64 {
 		t.Errorf("a re-sign without a route gave %v and the request %x, expected only a request", updates, requests)
 	}
-	for _, step := range []struct{ message, key string }{{"announcement", "key_64501"}, {"resign", "new_key_64501"}} {
+	for _, step := range []struct{ message, key string }{
+		{"announcement", "key_64501"}, {"resign", "new_key_64501"}, {"batch_resign", "batch_key_64501"},
+	} {
 		updates, requests := receiver.decodeRoutes(vectors[step.message][23:], update{})
 		var routes []string
 		for _, u := range updates {

@@ -79,6 +79,8 @@ type hop struct {
 	Signature []byte `json:"signature"`
 	// Members is the bitmap of a packed route's attestation.
 	Members []byte `json:"members,omitempty"`
+	// Leaf is set if Signature is a batch signature.
+	Leaf *treeLeaf `json:"leaf,omitempty"`
 }
 
 func (h hop) String() string { return fmt.Sprintf("AS%d:%s", h.ASN, h.SKI) }
@@ -110,6 +112,8 @@ type injection struct {
 	// Replaces means that a correctly signed route to Prefix preceded the forged one.
 	Replaces bool
 	IsPacked bool
+	// IsLeaf means that the origin's attestation has a batch signature.
+	IsLeaf bool
 }
 
 // keyChange is one Router Key PDU.

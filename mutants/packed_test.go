@@ -38,6 +38,11 @@ var packedMutants = []mutant{
 		format: formatPacked, scenario: "testdata/both-rollovers.json", promise: checker.P1, cause: "does not verify",
 	},
 	{
+		name:   "a leaf is not compared with its tree",
+		edits:  []edit{{"router/ingress/leaf_checks.go", "!leaf.attestation.MatchesLeaf(&digests[leaf.index])", "false"}},
+		format: formatPacked, scenario: packedForgeries, promise: checker.P1, cause: "does not verify",
+	},
+	{
 		name: "the other members of a set are dequeued but not sent in an emergency",
 		edits: []edit{
 			{"router/egress/packed_batch.go", "b.dequeueWord(tx, selected, word)", `if selected >= laneResigns {
@@ -57,6 +62,16 @@ var packedTestMutants = []testMutant{
 		name:      "a shared plan outlives a change to its routes",
 		edits:     []edit{{"router/egress/pipeline.go", "p.plans.invalidatePlans(changes)", ""}},
 		directory: "router", test: "TestPackedResignsUseNoOutdatedPlan",
+	},
+	{
+		name:      "the digest of a root is reused for another target",
+		edits:     []edit{{"router/ingress/leaf_checks.go", " && known.targetASN == leaf.targetASN", ""}},
+		directory: "router", test: "TestForgedLeavesAreNeverValid",
+	},
+	{
+		name:      "a leaf is sent to a peer without batch signatures",
+		edits:     []edit{{"router/egress/resign_dequeue.go", " || s.mayLackTreeFormat(tx)", ""}},
+		directory: "router", test: "TestPeerWithoutBatchSignaturesGetsNoTree",
 	},
 	{
 		name:      "key counts are not moved with a group",

@@ -76,6 +76,11 @@ func (r packedRoutes) selectMembers(start, end int) packedRoutes {
 
 // encode returns an announcement, or with changedCount above zero a re-sign.
 func (r packedRoutes) encode(isDefinition bool, changedCount int) []byte {
+	var encoder packed.Encoder
+	return encoder.Finish(encoder.Append(nil, new(r.buildRecord(isDefinition, changedCount))))
+}
+
+func (r packedRoutes) buildRecord(isDefinition bool, changedCount int) packed.Record {
 	record := packed.Record{
 		Path: packed.Path{Hops: r.hops}, Set: &packed.Set{Hash: r.getHash()}, Members: r.members,
 		Attestations: r.attestations, IsResign: changedCount > 0,
@@ -89,8 +94,7 @@ func (r packedRoutes) encode(isDefinition bool, changedCount int) []byte {
 		record.Path.Template, _ = packed.AppendTemplate(nil, bgp.Encoding{FourByteASN: true}, &bgp.Attributes{Transitive: r.transitive},
 			netip.MustParseAddr("192.0.2.9"), bgp.IPv4)
 	}
-	var encoder packed.Encoder
-	return encoder.Finish(encoder.Append(nil, &record))
+	return record
 }
 
 // packedCounts counts the records that a packedPeer has received.
@@ -264,8 +268,9 @@ func (p *packedPeer) verifyRoutes(keys []*testKey) {
 			require.True(p.t, attestation.Members.Contains(uint8(slices.Index(routes.set, prefix))), "hop %d does not attest %s", index, prefix)
 			if !isVerified[routes] {
 				key := keys[slices.IndexFunc(keys, func(key *testKey) bool { return key.ski == hop.SKI })]
-				input := packed.AppendDigestInput(nil, new(routes.getHash()), &attestation.Members, routes.hops[index:], targetASN)
-				requireSignature(p.t, key, input, attestation.Signature, fmt.Sprintf("hop %d of %s", index, prefix))
+				digest, isProven := attestation.ComputeSignedDigest(new(routes.getHash()), routes.hops[index:], targetASN)
+				require.True(p.t, isProven, "the tree of hop %d lacks %s", index, prefix)
+				requireSignature(p.t, key, digest, *attestation.GetSignature(), fmt.Sprintf("hop %d of %s", index, prefix))
 			}
 			targetASN = hop.ASN
 		}
@@ -274,10 +279,9 @@ func (p *packedPeer) verifyRoutes(keys []*testKey) {
 	require.Zero(p.t, readField(&p.testPeer, &p.counts).mismatches)
 }
 
-func requireSignature(t testing.TB, key *testKey, input []byte, signature p256.Signature, name string) {
+func requireSignature(t testing.TB, key *testKey, digest [32]byte, signature p256.Signature, name string) {
 	t.Helper()
 	publicKey, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), key.point[:])
 	require.NoError(t, err)
-	digest := sha256.Sum256(input)
 	require.True(t, ecdsa.Verify(publicKey, digest[:], new(big.Int).SetBytes(signature[:32]), new(big.Int).SetBytes(signature[32:])), name)
 }

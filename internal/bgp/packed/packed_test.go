@@ -153,6 +153,7 @@ func FuzzMessage(f *testing.F) {
 	vectors := readVectors(f)
 	f.Add(vectors["announcement"][bodyOffset:])
 	f.Add(vectors["resign"][bodyOffset:])
+	f.Add(vectors["batch_resign"][bodyOffset:])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var message, again Message
 		if message.Parse(body) != nil {
@@ -166,7 +167,7 @@ func FuzzMessage(f *testing.F) {
 			require.True(t, len(record.Attestations) == len(record.Path.Hops) || item.IsResign && len(record.Attestations) > 0)
 			var encoder Encoder
 			require.NoError(t, again.Parse(encoder.Finish(encoder.Append(nil, &record))[bodyOffset:]))
-			require.Equal(t, record.Attestations, again.GetAttestations(&again.Items[0]))
+			require.True(t, slices.EqualFunc(record.Attestations, again.GetAttestations(&again.Items[0]), Attestation.Equal))
 			require.Equal(t, record.Members, again.Items[0].Members)
 		}
 	})

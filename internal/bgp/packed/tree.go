@@ -21,6 +21,9 @@ const (
 	ProofLength = 1 + (2+treeDepth)*nodeLength
 
 	nodeLength = 16
+	// A tree of at least minCachingNodeCount given nodes keeps the level of quarterCount nodes, so that a proof takes 5 hashes, not 26.
+	quarterCount        = 4
+	minCachingNodeCount = 12
 )
 
 // Node is a truncated SHA-256. Each input starts with the tree's unpredictable seed and the node's number, so a forgery
@@ -38,6 +41,7 @@ type Tree struct {
 	root Node
 	// given has bit n if node n is in nodes, which ascend by number. No given node is below another one.
 	given uint64
+	// nodes can end with nodes 4 to 7, which setNodes has computed.
 	nodes []Node
 }
 
@@ -54,16 +58,32 @@ func getLeafBit(leaf uint8) uint64 { return 1 << (MaxLeafCount + uint(leaf)) }
 
 // NewTree returns an unsigned tree for leafCount leaves, from 1 to MaxLeafCount. seed must be random. SetLeaves completes it.
 func NewTree(seed Salt, leafCount int) *Tree {
-	return &Tree{seed: seed, given: (1<<leafCount - 1) << MaxLeafCount, nodes: make([]Node, leafCount)}
+	return &Tree{seed: seed, given: (1<<leafCount - 1) << MaxLeafCount}
 }
+
+func (t *Tree) countGivenNodes() int { return bits.OnesCount64(t.given) }
 
 // SetLeaves takes the first digests, which are those of the leaves' inputs, and returns the others.
 func (t *Tree) SetLeaves(digests [][sha256.Size]byte) (remaining [][sha256.Size]byte) {
-	for leaf := range t.nodes {
-		t.nodes[leaf] = Node(digests[leaf][:])
+	t.setNodes(func(index int) Node { return Node(digests[index][:]) })
+	return digests[t.countGivenNodes():]
+}
+
+// setNodes stores the given nodes, and computes the root.
+func (t *Tree) setNodes(getNode func(index int) Node) {
+	count := t.countGivenNodes()
+	capacity := count
+	if count >= minCachingNodeCount {
+		capacity += quarterCount
+	}
+	t.nodes = make([]Node, count, capacity)
+	for index := range t.nodes {
+		t.nodes[index] = getNode(index)
+	}
+	for number := quarterCount; len(t.nodes) < capacity; number++ {
+		t.nodes = append(t.nodes, t.computeNode(number))
 	}
 	t.root = t.computeNode(1)
-	return digests[len(t.nodes):]
 }
 
 func (t *Tree) getGivenNode(number int) *Node {
@@ -77,6 +97,9 @@ func (t *Tree) computeNode(number int) Node {
 		return Node{}
 	case 1 << number:
 		return *t.getGivenNode(number)
+	}
+	if cached := t.countGivenNodes() + number - quarterCount; number >= quarterCount && cached < len(t.nodes) {
+		return t.nodes[cached]
 	}
 	var input [1 + 3*nodeLength]byte
 	*(*Salt)(input[:]) = t.seed

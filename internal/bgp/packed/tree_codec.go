@@ -3,7 +3,6 @@ package packed
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -67,7 +66,7 @@ func (e *treeEncoder) ExpectLeaves(attestations []Attestation) {
 func getMaxTreeLength(attestations []Attestation) (length int) {
 	for index := range attestations {
 		if tree := attestations[index].Tree; tree != nil {
-			length += treeHeaderLength + len(tree.nodes)*nodeLength
+			length += treeHeaderLength + tree.countGivenNodes()*nodeLength
 		}
 	}
 	return length
@@ -114,14 +113,10 @@ func (m *Message) parseTree(input *cryptobyte.String) bool {
 	tree := &Tree{}
 	var nodes []byte
 	if !input.CopyBytes(tree.Signature[:]) || !input.CopyBytes(tree.seed[:]) || !input.ReadUint64(&tree.given) ||
-		!isValidNodeMask(tree.given) || !input.ReadBytes(&nodes, bits.OnesCount64(tree.given)*nodeLength) {
+		!isValidNodeMask(tree.given) || !input.ReadBytes(&nodes, tree.countGivenNodes()*nodeLength) {
 		return false
 	}
-	tree.nodes = make([]Node, 0, len(nodes)/nodeLength)
-	for node := range slices.Chunk(nodes, nodeLength) {
-		tree.nodes = append(tree.nodes, Node(node))
-	}
-	tree.root = tree.computeNode(1)
+	tree.setNodes(func(index int) Node { return Node(nodes[index*nodeLength:]) })
 	m.Trees = append(m.Trees, tree)
 	return true
 }

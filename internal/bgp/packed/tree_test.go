@@ -74,7 +74,7 @@ func TestLeavesKeepTheirProofsThroughFilteringHops(t *testing.T) {
 			var trees []*Tree
 			received, trees = parseAttestations(t, encodeLeaves(received))
 			require.Len(t, trees, 1)
-			require.LessOrEqual(t, len(trees[0].nodes), min(leafCount, len(received)*(1+treeDepth)))
+			require.LessOrEqual(t, trees[0].countGivenNodes(), min(leafCount, len(received)*(1+treeDepth)))
 			for _, attestation := range received {
 				digest, isProven := attestation.ComputeSignedDigest(&testSet.Hash, testPath.Hops, 2)
 				require.True(t, isProven)
@@ -105,8 +105,6 @@ func TestEveryOctetOfATreeAndALeafIsAuthenticated(t *testing.T) {
 	expected := leaves[5].Tree.ComputeRootDigest(2)
 	seedOffset := slices.Index(body, recordTree) + 1 + len(leaves[5].Tree.Signature)
 	require.Equal(t, leaves[5].Tree.seed[:], body[seedOffset:][:nodeLength])
-	// The record's own members are not signed.
-	membersOffset := len(body) - (1 + 1 + 2 + 1 + nodeLength)
 	for bit := 8 * seedOffset; bit < 8*len(body); bit++ {
 		altered := slices.Clone(body)
 		altered[bit/8] ^= 1 << (bit % 8)
@@ -115,7 +113,7 @@ func TestEveryOctetOfATreeAndALeafIsAuthenticated(t *testing.T) {
 			continue
 		}
 		digest, isProven := message.attestations[0].ComputeSignedDigest(&testSet.Hash, testPath.Hops, 2)
-		require.False(t, isProven && digest == expected, "bit %d of octet %d (the members are at %d)", bit%8, bit/8, membersOffset)
+		require.False(t, isProven && digest == expected, "bit %d of octet %d", bit%8, bit/8)
 		require.False(t, message.attestations[0].Equal(leaves[5]))
 	}
 }
@@ -222,7 +220,7 @@ func BenchmarkForwardFilteredLeaves(b *testing.B) {
 			}
 			byteCount := len(received) * (3 + nodeLength)
 			for _, tree := range trees {
-				byteCount += treeHeaderLength + len(tree.nodes)*nodeLength
+				byteCount += treeHeaderLength + tree.countGivenNodes()*nodeLength
 			}
 			b.ReportMetric(float64(byteCount)/float64(len(kept)), "octets/leaf")
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(kept)), "ns/leaf")

@@ -52,6 +52,8 @@ type Announcement struct {
 	// set is nil unless the route is packed. bitmaps then has one entry per hop.
 	set     *prefixSet
 	bitmaps []bitmap
+	// proofs has at least one entry per hop.
+	proofs []leafProof
 	// changedCount is the number of hops in a re-sign, or 0 for an announcement.
 	changedCount int
 	// precedingMessage is sent first.
@@ -69,9 +71,14 @@ func NewAnnouncement(prefix netip.Prefix, route api.Route, targetASN uint32) *An
 		a.IsSigned = p256.ParseDER(hop.Signature, &a.Path.Signatures[index]) && a.IsSigned
 		a.bitmaps = append(a.bitmaps, bitmap{})
 		copy(a.bitmaps[index][:], hop.Members)
+		a.proofs = append(a.proofs, leafProof{isSet: len(hop.Proof) == proofSize})
+		copy(a.proofs[index].octets[:], hop.Proof)
 	}
 	if slices.Contains(route.PrefixSet, prefix) {
 		a.set = &prefixSet{a.Prefix.Family, route.PrefixSet}
+		for index := range route.Hops {
+			a.setLeafNode(index)
+		}
 	}
 	return a
 }
@@ -79,6 +86,7 @@ func NewAnnouncement(prefix netip.Prefix, route api.Route, targetASN uint32) *An
 func (a *Announcement) cloneAnnouncement() *Announcement {
 	clone := *a
 	clone.Path = bgpsec.Path{Hops: slices.Clone(a.Path.Hops), Signatures: slices.Clone(a.Path.Signatures)}
+	clone.proofs = slices.Clone(a.proofs)
 	return &clone
 }
 
@@ -87,6 +95,7 @@ func (a *Announcement) cloneAnnouncement() *Announcement {
 func (a *Announcement) AddHop(key *Key, targetASN uint32) {
 	a.Path.Hops = slices.Insert(a.Path.Hops, 0, bgpsec.Hop{ASN: a.TargetASN, PCount: 1})
 	a.Path.Signatures = slices.Insert(a.Path.Signatures, 0, p256.Signature{})
+	a.proofs = slices.Insert(a.proofs, 0, leafProof{})
 	if a.set != nil {
 		a.bitmaps = slices.Insert(a.bitmaps, 0, newBitmap(a.getPosition()))
 	}
@@ -101,6 +110,7 @@ func (a *Announcement) AddHop(key *Key, targetASN uint32) {
 // of hop 0.
 func (a *Announcement) signHop(index int, key *Key, targetASN uint32) {
 	a.Path.Hops[index].SKI = key.SKI
+	a.proofs[index] = leafProof{}
 	key.PrivateKey.SignBatch([][32]byte{a.computeDigest(index, targetASN)}, a.Path.Signatures[index:index+1])
 }
 
@@ -109,10 +119,15 @@ func (a *Announcement) computeDigest(index int, targetASN uint32) [sha256.Size]b
 		input, offsets := bgpsec.AppendDigestInput(nil, nil, a.Path, targetASN, a.Prefix)
 		return sha256.Sum256(input[offsets[index]:])
 	}
+	return a.computeAttestationDigest(index, a.getTargetASN(index, targetASN))
+}
+
+// getTargetASN returns the target of the hop at index if that of hop 0 is receiverASN.
+func (a *Announcement) getTargetASN(index int, receiverASN uint32) uint32 {
 	if index > 0 {
-		targetASN = a.Path.Hops[index-1].ASN
+		return a.Path.Hops[index-1].ASN
 	}
-	return a.computeAttestationDigest(index, targetASN)
+	return receiverASN
 }
 
 func (a *Announcement) getEncoding() bgp.Encoding {

@@ -70,10 +70,12 @@ func appendHops(data []byte, hops []bgpsec.Hop) []byte {
 }
 
 func (a *Announcement) computeAttestationDigest(index int, targetASN uint32) [sha256.Size]byte {
+	return sha256.Sum256(binary.BigEndian.AppendUint32(a.appendAttestedRoutes([]byte(attestationLabel), index), targetASN))
+}
+
+func (a *Announcement) appendAttestedRoutes(data []byte, index int) []byte {
 	setHash := sha256.Sum256(a.set.encodeSet())
-	data := slices.Concat([]byte(attestationLabel), setHash[:], a.bitmaps[index][:])
-	data = appendHops(data, a.Path.Hops[index:])
-	return sha256.Sum256(binary.BigEndian.AppendUint32(data, targetASN))
+	return appendHops(slices.Concat(data, setHash[:], a.bitmaps[index][:]), a.Path.Hops[index:])
 }
 
 func appendSized(data, field []byte) []byte {
@@ -90,6 +92,11 @@ func (a *Announcement) encodePacked() ([]byte, error) {
 	body := appendSized([]byte{recordSetDefinition}, a.set.encodeSet())
 	body = appendHops(append(body, recordPath), a.Path.Hops)
 	body = appendSized(body, template[bgp.HeaderLength:])
+	for index := range a.Path.Hops {
+		if proof := &a.proofs[index]; proof.isSet {
+			body = proof.appendTreeRecord(body, a.Path.Signatures[index][:])
+		}
+	}
 	changedCount := a.changedCount
 	if changedCount > 0 {
 		body = append(body, recordResign, byte(changedCount), 0, 0)
@@ -99,8 +106,14 @@ func (a *Announcement) encodePacked() ([]byte, error) {
 	}
 	named := newBitmap(a.getPosition())
 	body = append(append(body, byte(len(named))), named[:]...)
+	treeNumber := byte(0)
 	for index, members := range a.bitmaps[:changedCount] {
-		body = slices.Concat(body, []byte{byte(len(members))}, members[:], a.Path.Signatures[index][:])
+		if proof := &a.proofs[index]; proof.isSet {
+			body = slices.Concat(body, []byte{leafFlag | byte(len(members))}, members[:], []byte{0, treeNumber}, proof.octets[leafOffset:siblingsOffset])
+			treeNumber++
+		} else {
+			body = slices.Concat(body, []byte{byte(len(members))}, members[:], a.Path.Signatures[index][:])
+		}
 	}
 	marker := bytes.Repeat([]byte{0xff}, 16)
 	header := binary.BigEndian.AppendUint16(marker, uint16(len(marker)+2+len(packedHeader)+len(body)))

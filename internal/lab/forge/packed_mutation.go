@@ -34,14 +34,14 @@ const (
 )
 
 // PackedMutations lists the mutations that need a session between two signing routers.
-var PackedMutations = []string{
+var PackedMutations = append([]string{
 	OriginOmitsMember, MiddleOmitsMember, LastOmitsMember, AddMemberBit, BitBeyondSet, AttestationOfOtherSet, AttestationOfOtherPath,
 	AttestationOfOtherHop, AttestationOfOtherTarget, AttestationOfOtherFamily, AlterSet, UnsortedSet, RepeatedMember,
 	BGPsecSignatureInPacked, AttestationInBGPsec, ColludeAroundHop, SpliceUnderOldHop, ResignWithBadSignature, ResignAbsentRoute,
-}
+}, treeMutations...)
 
 // minHopCounts holds the mutations that need more than one hop.
-var minHopCounts = map[string]int{AttestationOfOtherHop: 2, SpliceUnderOldHop: 2, ColludeAroundHop: 3}
+var minHopCounts = map[string]int{AttestationOfOtherHop: 2, SpliceUnderOldHop: 2, SpliceUnderOldLeaf: 2, ColludeAroundHop: 3}
 
 // packedForger gives a packed route one defect. It signs all else correctly, with the key of each hop's network.
 type packedForger struct {
@@ -58,6 +58,9 @@ func (a *Announcement) applyPackedMutation(mutation string, parameters Parameter
 	f := &packedForger{a, parameters.NetworkKeys, unpublished, len(a.Path.Hops) - 1}
 	if a.set == nil {
 		f.moveToSet(a.Prefix.Netip())
+	}
+	if slices.Contains(treeMutations, mutation) {
+		return f.applyTreeMutation(mutation)
 	}
 	switch mutation {
 	case OriginOmitsMember:

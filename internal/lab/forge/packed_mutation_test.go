@@ -26,7 +26,13 @@ func describeAttestations(a *Announcement, publicKeys map[model.SKI]*ecdsa.Publi
 	targetASN := a.TargetASN
 	for index, hop := range a.Path.Hops {
 		digest := a.computeAttestationDigest(index, targetASN)
+		if a.proofs[index].isSet {
+			digest = a.proofs[index].computeRootDigest(targetASN)
+		}
 		result := describeHop(hop, digest, &a.Path.Signatures[index], publicKeys)
+		if leaf := a.computeLeafDigest(index); result == "ok" && a.proofs[index].isSet && a.proofs[index].node != [nodeSize]byte(leaf[:]) {
+			result = "other-leaf"
+		}
 		withMember, withoutBeyond := a.bitmaps[index], a.bitmaps[index]
 		withMember.setBit(a.getPosition())
 		withoutBeyond.clearBit(len(a.set.members))
@@ -54,6 +60,8 @@ func TestEachMutationOfAPackedRouteHasItsOwnDefect(t *testing.T) {
 		AttestationOfOtherFamily: "ok ok bad", AlterSet: "bad bad bad", UnsortedSet: "unsorted", RepeatedMember: "repeated",
 		BGPsecSignatureInPacked: "ok ok bad", AttestationInBGPsec: "bad bad bad", ColludeAroundHop: "ok bad ok",
 		SpliceUnderOldHop: "ok bad ok", ResignWithBadSignature: "bad ok ok", ResignAbsentRoute: "ok ok ok",
+		LeafOfOtherSet: "ok ok other-leaf", LeafWithOtherSalt: "ok ok other-leaf", LeafOutsideTree: "ok ok bad", TreeOfOtherTarget: "ok ok bad",
+		SpliceUnderOldLeaf: "ok other-leaf ok", ResignWithBadLeaf: "other-leaf ok ok", SignatureOfLeafInput: "ok ok bad",
 	}
 	prefix, otherMember := netip.MustParsePrefix("198.51.100.0/24"), netip.MustParsePrefix("203.0.113.0/24")
 	for _, mutation := range slices.Concat(Mutations, PackedMutations) {
