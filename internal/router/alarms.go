@@ -156,7 +156,7 @@ func (a *routingAlarms) checkFormats() {
 		}
 	})
 	a.setAlarm("peer_lacks_packed_format", daemon.SeverityWarning,
-		"packed routes are sent unsigned, because these BGPsec peers lack that format", items)
+		"packed routes are sent unsigned, because these BGPsec peers lack that format or its batch signatures", items)
 }
 
 // checkOwnOrigins validates the router's own prefixes (RFC 8481 section 4). They stay advertised (section 5).
