@@ -37,7 +37,8 @@ func addTreeHop(routes []packedRoutes, key *testKey, targetASN uint32) []packedR
 	for leaf := range routes {
 		r := &routes[leaf]
 		r.hops = slices.Concat([]bgpsec.Hop{{ASN: key.asn, PCount: 1, SKI: key.ski}}, r.hops)
-		r.attestations = slices.Concat([]packed.Attestation{{Members: r.members, Tree: tree, Salt: drawSalt(), Leaf: uint8(leaf)}}, r.attestations)
+		r.attestations = slices.Concat([]packed.Attestation{{Members: r.members, Tree: tree, Salt: drawSalt(), Leaf: uint8(leaf)}},
+			r.attestations)
 		r.attestations[0].AddDigestInput(&digester, new(r.getHash()), r.hops, targetASN)
 	}
 	tree.SetLeaves(digester.ComputeDigests())
@@ -131,7 +132,8 @@ func TestForgedLeavesAreNeverValid(t *testing.T) {
 	}
 	// The origin has signed all four sets towards the middle network only.
 	origin := packedRoutes{set: sets[0].set, hops: genuine[0].hops[2:], attestations: genuine[0].attestations[2:]}
-	narrow := addTreeHop([]packedRoutes{origin.selectMembers(1, 2)}, middleKey, upstreamASN)[0].addHop(h.upstreamKey, sets[0].members, routerASN)
+	narrow := addTreeHop([]packedRoutes{origin.selectMembers(1, 2)}, middleKey, upstreamASN)[0].
+		addHop(h.upstreamKey, sets[0].members, routerASN)
 	narrow.attestations[1].Members = sets[0].members
 	for name, forged := range map[string]packedRoutes{
 		"leaf of another set":    genuine[0].replaceAttestation(1, genuine[1], 1),

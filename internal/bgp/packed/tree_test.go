@@ -173,7 +173,8 @@ func TestBatchVectorsOfTheManual(t *testing.T) {
 	require.True(t, ecdsa.Verify(key, digest[:], new(big.Int).SetBytes(signature[:32]), new(big.Int).SetBytes(signature[32:])))
 	var encoder Encoder
 	record := Record{
-		Path: message.Paths[0], Set: &message.Sets[0], Members: message.Items[0].Members, Attestations: []Attestation{attestation}, IsResign: true,
+		Path: message.Paths[0], Set: &message.Sets[0], Members: message.Items[0].Members,
+		Attestations: []Attestation{attestation}, IsResign: true,
 	}
 	require.Equal(t, vectors["batch_resign"], encoder.Finish(encoder.Append(nil, &record)))
 }

@@ -109,7 +109,8 @@ func (a *Announcement) encodePacked() ([]byte, error) {
 	treeNumber := byte(0)
 	for index, members := range a.bitmaps[:changedCount] {
 		if proof := &a.proofs[index]; proof.isSet {
-			body = slices.Concat(body, []byte{leafFlag | byte(len(members))}, members[:], []byte{0, treeNumber}, proof.octets[leafOffset:siblingsOffset])
+			body = slices.Concat(body, []byte{leafFlag | byte(len(members))}, members[:], []byte{0, treeNumber},
+				proof.octets[leafOffset:siblingsOffset])
 			treeNumber++
 		} else {
 			body = slices.Concat(body, []byte{byte(len(members))}, members[:], a.Path.Signatures[index][:])
