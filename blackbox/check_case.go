@@ -31,6 +31,7 @@ func checkCase(r record) (map[string]*tally, routeLoss) {
 	c.checkServedKeys()
 	c.verifyUpdates()
 	c.checkUpdates()
+	c.checkOwnTrees()
 	c.checkSentKeys()
 	c.checkDowngrades()
 	c.checkServedOrigins()

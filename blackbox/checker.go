@@ -57,6 +57,7 @@ func checkRecord(r record) map[string]*tally {
 	c.verifyUpdates()
 	c.checkSamples()
 	c.checkUpdates()
+	c.checkOwnTrees()
 	return c.tallies
 }
 

@@ -10,8 +10,12 @@ import (
 	"time"
 )
 
-// The signature formats of a lab. In a mixed one, half of the signing routers have each of the others.
-const formatPacked, formatBGPsec, formatMixed = "packed", "bgpsec", "mixed"
+// The signature formats of a lab. A packed one has the default settings, and a batch one has batch signatures and small sets.
+// In a mixed one, half of the signing routers have BGPsec, and the others the packed format with batch signatures.
+const formatPacked, formatBatch, formatBGPsec, formatMixed = "packed", "batch", "bgpsec", "mixed"
+
+// batchSetSize gives a table enough sets for trees, which a router makes only for 16 or more attestations.
+const batchSetSize = 4
 
 var formatSettingPattern = regexp.MustCompile(`(?m)^(signature_format|max_set_size|batch_signatures) = .*\n`)
 
@@ -26,19 +30,41 @@ func (t *topology) listInjectedFormats() []bool {
 	if t.Format == formatMixed {
 		return []bool{false, true}
 	}
-	return []bool{t.Format == formatPacked}
+	return []bool{t.Format != formatBGPsec}
 }
 
 func (t *topology) assignFormats(format string, random *rand.Rand) {
 	t.Format = format
 	for index, r := range shuffleCopy(random, t.listSigners()) {
-		r.StartsPacked = format == formatPacked || format == formatMixed && index%2 == 0
+		r.StartsPacked = format == formatPacked || format == formatBatch || format == formatMixed && index%2 == 0
 	}
 }
 
-func replaceFormat(settings string, isPacked bool) string {
+func (t *topology) replaceFormat(settings string, isPacked bool) string {
 	format := map[bool]string{true: formatPacked, false: formatBGPsec}[isPacked]
-	return fmt.Sprintf("signature_format = %q\nbatch_signatures = %t\n", format, isPacked) + formatSettingPattern.ReplaceAllString(settings, "")
+	settings = fmt.Sprintf("signature_format = %q\n", format) + formatSettingPattern.ReplaceAllString(settings, "")
+	if isPacked && t.Format == formatBatch {
+		settings = fmt.Sprintf("max_set_size = %d\n", batchSetSize) + settings
+	}
+	if isPacked && t.hasBatchSignatures() {
+		settings = "batch_signatures = true\n" + settings
+	}
+	return settings
+}
+
+func (t *topology) hasBatchSignatures() bool {
+	return t.Format == formatBatch || t.Format == formatMixed
+}
+
+const ownTreeCheck = "only a router with batch_signatures signs a tree"
+
+// checkOwnTrees counts the updates whose sender has signed a tree.
+func (c *checker) checkOwnTrees() {
+	for _, u := range c.Updates {
+		if len(u.Hops) > 0 && u.Hops[0].Leaf != nil {
+			c.checkThat(ownTreeCheck, c.Topology.hasBatchSignatures(), u.Time, "%s: %v", u.Prefix, u.Hops)
+		}
+	}
 }
 
 // isPacked reports whether a router's setting at instant was the packed format.
@@ -63,7 +89,7 @@ func (r *record) isChangingFormat(routerName string, instant time.Time) bool {
 // toggleFormat reloads a router with the other signature format.
 func (l *lab) toggleFormat(routerName string) {
 	file, recorded := l.nodes[l.findNodeIndex("router:"+routerName)].ConfigFile, l.copyRecord()
-	l.writeFile(file, replaceFormat(string(l.readFile(file)), !recorded.isPacked(routerName, time.Now())))
+	l.writeFile(file, l.Topology.replaceFormat(string(l.readFile(file)), !recorded.isPacked(routerName, time.Now())))
 	appendEntry(&l.recorder, &l.FormatChanges, formatChange{time.Now(), routerName})
 	l.requireSuccess(l.runCommand(nil, "config reload router %s", routerName))
 }

@@ -128,7 +128,7 @@ func (l *lab) createLab(ctx context.Context, binary, initFlags string) {
 			l.startDialer(ctx, address, func(_ context.Context, connection net.Conn) { l.runRTRSession(connection, n.ID) })
 		case n.Role == "router" && n.Name != originRouter && n.Name != senderRouter:
 			if r := l.Topology.findRouter(n.Name); r.Signing {
-				settings = replaceFormat(settings, r.StartsPacked)
+				settings = l.Topology.replaceFormat(settings, r.StartsPacked)
 			}
 			settings = l.delayLinks(ctx, n.Name, settings) + l.attachPeers(ctx, n)
 			l.startSampler(ctx, n)

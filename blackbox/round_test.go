@@ -20,7 +20,7 @@ var (
 	seedFlag      = flag.Uint64("seed", 0, "seed of the topologies and faults; 0 draws a new one")
 	cycleFlag     = flag.Duration("cycle", 4*time.Second, "the labs' cycle")
 	intervalsFlag = flag.String("intervals", strings.Join(intervalNames, ","), "the fault intervals, which run in random order")
-	formatsFlag   = flag.String("formats", "packed,bgpsec,mixed", "the signature formats of the random labs")
+	formatsFlag   = flag.String("formats", "packed,bgpsec,mixed,batch", "the signature formats of the random labs")
 )
 
 func drawSeed(t *testing.T) uint64 {
@@ -32,8 +32,8 @@ func drawSeed(t *testing.T) uint64 {
 func parseFormats(t *testing.T, list string) []string {
 	formats := strings.Split(list, ",")
 	for _, format := range formats {
-		if !slices.Contains([]string{formatPacked, formatBGPsec, formatMixed}, format) {
-			t.Fatalf("the format is %q, expected packed, bgpsec or mixed", format)
+		if !slices.Contains([]string{formatPacked, formatBatch, formatBGPsec, formatMixed}, format) {
+			t.Fatalf("the format is %q, expected packed, batch, bgpsec or mixed", format)
 		}
 	}
 	return formats
@@ -56,6 +56,9 @@ func TestRound(t *testing.T) {
 				l.requestCount.Load())
 			reportViolations(t, tallies)
 			logCounts(t, tallies)
+			if format == formatBatch && tallies[ownTreeCheck] == nil {
+				t.Error("no router has sent a tree of its own, although all have batch_signatures")
+			}
 			if !t.Failed() && *intervalsFlag == strings.Join(intervalNames, ",") {
 				checkCorruptions(t, r)
 			}
