@@ -57,7 +57,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [rollover-gates](rollover-gates.md) | A state machine of desired state, with drains in waves | One path for retry, restart and recovery; its simulation found five bugs |
 | [gate-evidence](gate-evidence.md) | Count only usable routes, with barriers per session | Four causes no longer hold a gate for nothing |
 | [bounded-gates](bounded-gates.md) | Deadlines for the stage gate, the purge and emergencies | Another member's stopped router cannot hold an emergency |
-| [batch-signatures](batch-signatures.md) | Up to 32 packed attestations share a signature, if enabled | Fewer signatures with small sets |
+| [batch-signatures](batch-signatures.md) | Up to 32 packed attestations share a signature, if enabled | A storm's CPU time: 0.65 of before, and 0.48 with sets of six |
 | [command-times](command-times.md) | Commands timed on a full table and 600 routers | Only a reload of 950,000 originations took over 2 s |
 | [expired-sessions](expired-sessions.md) | A pause beyond the hold time ends a session at both ends | The audit of `bench failures` passes without its added rule |
 | [island-gates](island-gates.md) | Gates cover the signer's island; reports carry a watermark | A router elsewhere delays nothing; the model's counterexamples |
