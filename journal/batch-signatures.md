@@ -74,6 +74,8 @@ much smaller. Verifications fell from 1,532,000 to 64,000. Hashing alone would t
 Half of the inner nodes' time went into the transition log's proofs. A tree now keeps nodes 4 to 7, so that a proof takes 5 hashes instead of 26.
 That change was not timed by itself.
 
+Three further pairs with IFMA, in turn, on 50,000 fresh prefixes in sets of six (seeds 3301 to 3303), took 2.39, 2.28 and 2.33 CPU s without the setting, and 1.87, 1.74 and 1.62 with it.
+
 ## Rejected without a prototype
 
 | Option | Why |

@@ -39,6 +39,17 @@ With both changes the audit's rule is deleted.
 
 Both seeds then passed, side by side on a machine with a load of about 200, so their times say little: scheduled p99 122 and 204 s, medians 11.6 and 2.7 s.
 
+On an idle 32-core machine, commits 093c3251 and 025d4a68 ran in turn with `--duration 2m`, one run per cell and both formats side by side:
+
+| Seed, format | P2 violations | Scheduled median, s | Scheduled p99, s | Emergency median, s | Emergency p99, s |
+|---|---|---|---|---|---|
+| 4658, packed | 438, then 0 | 0.98, 1.39 | 90, 118 | 0.76, 1.99 | 76, 98 |
+| 4658, BGPsec | 1,026, then 0 | 0.58, 1.48 | 88, 118 | 1.06, 2.33 | 92, 98 |
+| 16023, packed | 0, 0 | 1.74, 1.51 | 163, 193 | 1.37, 1.14 | 140, 178 |
+| 16023, BGPsec | 0, 0 | 3.08, 2.37 | 164, 193 | 3.04, 2.03 | 141, 178 |
+
+Every p99 is worse, the scheduled ones by the 30 s above. Seed 16023 also gained 220 and 2,038 transitions with the reason `emergency`, which were not traced; seed 4658 lost its 27,000.
+
 The scenario with a paused router passed six runs of six without the fix, because the NOTIFICATION won the race. `TestSessionOfAStalledProcessEndsByItsHoldTimer` forces each order.
 The scenario with a partition failed three runs of three without it.
 
