@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -12,6 +13,8 @@ import (
 	"net/url"
 	"slices"
 	"time"
+
+	"pathseal.example/pathseal/internal/node/config"
 )
 
 const (
@@ -28,7 +31,7 @@ const (
 // Authority issues certificates: the federation root, or a member's intermediate.
 type Authority struct {
 	asn           uint32
-	key           *ecdsa.PrivateKey
+	key           crypto.Signer
 	certificate   *x509.Certificate // nil until a member installs its certificate
 	rootPEM       []byte
 	revocationPEM []byte // this authority's own CRL; empty until it revokes a certificate
@@ -82,6 +85,11 @@ func (a *Authority) CreateRequest() ([]byte, error) {
 // SignMember certifies the key in requestPEM as the authority of network asn
 // and returns the PEM certificate.
 func (a *Authority) SignMember(requestPEM []byte, asn uint32) ([]byte, error) {
+	return a.SignMemberWithTerms(requestPEM, asn, Terms{})
+}
+
+// SignMemberWithTerms is SignMember with other terms than the default ones.
+func (a *Authority) SignMemberWithTerms(requestPEM []byte, asn uint32, terms Terms) ([]byte, error) {
 	if a.asn != FederationASN || asn == FederationASN {
 		return nil, fmt.Errorf("authority %s cannot certify an authority for %s", formatHost(a.asn), formatHost(asn))
 	}
@@ -99,6 +107,7 @@ func (a *Authority) SignMember(requestPEM []byte, asn uint32) ([]byte, error) {
 	template := newAuthorityTemplate(fmt.Sprintf("Pathseal AS%d TLS authority", asn), memberLifetime)
 	a.startAfterRevocation(template, host)
 	a.startAfterPreviousRoot(template, host)
+	terms.applyTo(template)
 	template.MaxPathLenZero = true
 	template.PermittedDNSDomainsCritical = true
 	template.PermittedURIDomains = []string{host}
@@ -116,7 +125,7 @@ func (a *Authority) InstallCertificate(certificatePEM, rootPEM []byte) error {
 	if err != nil {
 		return err
 	}
-	if !a.key.PublicKey.Equal(certificate.PublicKey) {
+	if !isSameKey(a.key.Public(), certificate.PublicKey) {
 		return errors.New("certificate is for another authority's key")
 	}
 	if time.Now().After(certificate.NotAfter) {
@@ -157,21 +166,34 @@ func (a *Authority) CreateMember(asn uint32) (*Authority, error) {
 	return member, errors.Join(a.RecordCertificate(certificate), member.InstallCertificate(certificate, a.RootPEM()))
 }
 
-// IssueLeaf creates a key and certificate for a node of the authority's network.
-// hosts are IP addresses and DNS names for standard HTTPS clients. Only the root
-// can certify them; a member's authority omits them. It is safe for concurrent use.
-func (a *Authority) IssueLeaf(role Role, name string, hosts ...string) (Leaf, error) {
-	holder := Identity{ASN: a.asn, Role: role, Name: name}
-	if err := holder.Validate(); err != nil {
-		return Leaf{}, err
+// LeafRequest describes the certificate of a node or an operator of the authority's network.
+type LeafRequest struct {
+	Role Role
+	Name string
+	// PublicKey must be an ECDSA P-256 key.
+	PublicKey crypto.PublicKey
+	// Hosts are IP addresses and DNS names for standard HTTPS clients. Only the root can certify them; a member's authority omits them.
+	Hosts []string
+	Terms Terms
+}
+
+// SignLeaf returns the PEM certificate chain for request. An invalid request is a config.InputError. It is safe for concurrent use.
+func (a *Authority) SignLeaf(request LeafRequest) ([]byte, error) {
+	holder := Identity{ASN: a.asn, Role: request.Role, Name: request.Name}
+	if err := errors.Join(holder.Validate(), request.Terms.Validate()); err != nil {
+		return nil, &config.InputError{Err: err}
 	}
-	template := newTemplate(fmt.Sprintf("Pathseal %s %s", formatHost(a.asn), role), leafLifetime)
+	if key, isECDSA := request.PublicKey.(*ecdsa.PublicKey); !isECDSA || key.Curve != elliptic.P256() {
+		return nil, config.InputErrorf("the public key is not an ECDSA P-256 key")
+	}
+	template := newTemplate(fmt.Sprintf("Pathseal %s %s", formatHost(a.asn), holder.Role), leafLifetime)
 	a.startAfterRevocation(template, holder.String())
+	request.Terms.applyTo(template)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	template.URIs = []*url.URL{holder.buildURI()}
 	if holder.IsFederation() {
-		for _, host := range hosts {
+		for _, host := range request.Hosts {
 			if address := net.ParseIP(host); address != nil {
 				template.IPAddresses = append(template.IPAddresses, address)
 			} else {
@@ -179,23 +201,48 @@ func (a *Authority) IssueLeaf(role Role, name string, hosts ...string) (Leaf, er
 			}
 		}
 	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	leafPEM, err := a.signCertificate(template, request.PublicKey)
 	if err != nil {
-		return Leaf{}, err
+		return nil, err
 	}
-	leaf := Leaf{RootPEM: a.RootPEM()}
-	leaf.CertificatePEM, err = a.signCertificate(template, key.Public())
-	if err != nil {
-		return Leaf{}, err
-	}
-	if !holder.IsFederation() {
-		leaf.CertificatePEM = append(leaf.CertificatePEM, encodePEM(certificateBlock, a.certificate.Raw)...)
+	return a.appendIssuers(leafPEM), nil
+}
+
+// appendIssuers completes the chain of a leaf.
+func (a *Authority) appendIssuers(chainPEM []byte) []byte {
+	if a.asn != FederationASN {
+		chainPEM = append(chainPEM, encodePEM(certificateBlock, a.certificate.Raw)...)
 	}
 	if succession := a.findSuccession(); succession != nil {
-		leaf.CertificatePEM = append(leaf.CertificatePEM, encodePEM(certificateBlock, succession.Raw)...)
+		chainPEM = append(chainPEM, encodePEM(certificateBlock, succession.Raw)...)
 	}
-	leaf.KeyPEM, err = encodeKey(key)
+	return chainPEM
+}
+
+// GenerateLeafKey returns the public key for a LeafRequest, and the content of its key_file.
+func GenerateLeafKey() (publicKey crypto.PublicKey, keyPEM []byte, err error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	keyPEM, err = encodeKey(key)
+	return key.Public(), keyPEM, err
+}
+
+// IssueLeaf is GenerateLeafKey followed by SignLeaf.
+func (a *Authority) IssueLeaf(role Role, name string, hosts ...string) (leaf Leaf, err error) {
+	request := LeafRequest{Role: role, Name: name, Hosts: hosts}
+	if request.PublicKey, leaf.KeyPEM, err = GenerateLeafKey(); err != nil {
+		return Leaf{}, err
+	}
+	leaf.RootPEM = a.RootPEM()
+	leaf.CertificatePEM, err = a.SignLeaf(request)
 	return leaf, err
+}
+
+func isSameKey(x, y crypto.PublicKey) bool {
+	key, isECDSA := x.(*ecdsa.PublicKey)
+	return isECDSA && key.Equal(y)
 }
 
 // IssueFiles is IssueLeaf followed by Leaf.Save.
@@ -228,7 +275,7 @@ func (a *Authority) signCertificate(template *x509.Certificate, publicKey any) (
 }
 
 func (a *Authority) newUncertifiedError() error {
-	return fmt.Errorf("the TLS authority of AS%d has no certificate from the federation yet", a.asn)
+	return config.InputErrorf("the TLS authority of AS%d has no certificate from the federation yet", a.asn)
 }
 
 // listHosts returns the hosts that IssueLeaf has certified.

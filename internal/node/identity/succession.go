@@ -2,6 +2,7 @@ package identity
 
 import (
 	"bytes"
+	"crypto/ecdsa"
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
@@ -202,7 +203,11 @@ func (a *Authority) ContainsRetiredRoot(text []byte) bool {
 // ListDerivationSecrets returns the secrets from which the network's CA derives its successor keys,
 // the current one first. Every copy of the authority has them, and they reveal nothing about its key.
 func (a *Authority) ListDerivationSecrets() ([][]byte, error) {
-	scalar, err := a.key.Bytes()
+	key, isInMemory := a.key.(*ecdsa.PrivateKey)
+	if !isInMemory {
+		return nil, errors.New("the TLS authority's key is not in memory, so no secret can be derived from it")
+	}
+	scalar, err := key.Bytes()
 	if err != nil {
 		return nil, err
 	}

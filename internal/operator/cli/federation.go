@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/enrolment"
@@ -68,7 +69,7 @@ func newFederationInitCommand() *cobra.Command {
 				"use a DNS name and port 443 in production")
 		}
 		return printWrittenFiles(command, filepath.Join(directory, ca.KeyFileName), filepath.Join(directory, identity.AuthorityFileName),
-			filepath.Join(directory, ca.CertificateFileName), filepath.Join(directory, ca.TALFileName), enrolment.GetTrustFile(directory))
+			filepath.Join(directory, ca.CertificateFileName), filepath.Join(directory, ca.TALFileName), tlsauthority.GetTrustFile(directory))
 	}
 	command.Flags().StringSliceVar(&addresses, "repository", nil,
 		"public `HOST[:PORT]` of the repository; certificates name the first one permanently")

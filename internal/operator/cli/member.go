@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/operator/enrolment"
 )
 
@@ -32,7 +33,7 @@ func newMemberCommand() *cobra.Command {
 			return err
 		}
 		return printWrittenFiles(command, filepath.Join(directory, ca.CertificateFileName), filepath.Join(directory, ca.TALFileName),
-			enrolment.GetTrustFile(directory))
+			tlsauthority.GetTrustFile(directory))
 	}
 	return newGroupCommand("member", "Join a federation and renew the membership", request, install)
 }

@@ -9,6 +9,7 @@ import (
 	"filippo.io/age"
 
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -28,7 +29,7 @@ func listBackupFiles(configPath string, settings *ca.Config) map[string]string {
 		configBackupName:           configPath,
 		identity.AuthorityFileName: filepath.Join(directory, identity.AuthorityFileName),
 		ca.TALFileName:             filepath.Join(directory, ca.TALFileName),
-		"trust.pem":                GetTrustFile(directory),
+		"trust.pem":                tlsauthority.GetTrustFile(directory),
 		"roas.txt":                 settings.ROAFile.String(),
 		"events.jsonl":             settings.EventLogFile.String(),
 		"tls-ca.pem":               settings.TLS.CAFile.String(),

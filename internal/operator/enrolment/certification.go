@@ -10,6 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/authority/federation"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/anchor"
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki"
@@ -98,8 +99,8 @@ func (f *Federation) answerRequest(
 		return err
 	}
 	response := document{Type: responseType, ASN: asn, TAL: string(tal)}
-	err = updateAuthority(ctx, f.directory, func(root *identity.Authority) error {
-		if err := visitTrustFiles(f.directory, root.CheckRootNotRetired); err != nil {
+	err = tlsauthority.Update(ctx, f.directory, func(root *identity.Authority) error {
+		if err := tlsauthority.VisitTrustFiles(f.directory, root.CheckRootNotRetired); err != nil {
 			return err
 		}
 		tlsPEM, err := root.SignMember([]byte(request.TLS), asn)

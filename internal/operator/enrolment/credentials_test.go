@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
@@ -56,7 +57,7 @@ func TestRenewedCredentialsAreInUseWhenTheTLSRootIsRetired(t *testing.T) {
 func TestInterruptedTLSRootRetirementCanBeRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		federation := enrolMember(t)
-		path := GetTrustFile("federation")
+		path := tlsauthority.GetTrustFile("federation")
 		readCertificates := func() []string {
 			return regexp.MustCompile(`BEGIN CERTIFICATE-----[^-]+`).FindAllString(string(testutil.Must(os.ReadFile(path))), -1)
 		}

@@ -14,6 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/anchor"
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -41,7 +42,7 @@ func CreateFederation(directory string, repositoryAddresses []string) error {
 	}
 	trustAnchor, err := anchor.CreateTrustAnchor(directory, urls)
 	if err == nil {
-		err = saveAuthority(directory, root)
+		err = tlsauthority.Save(directory, root)
 	}
 	if err != nil && trustAnchor != nil { // This call has created the keys, which would make its repetition fail.
 		_ = os.Remove(filepath.Join(directory, identity.AuthorityFileName))
@@ -111,7 +112,7 @@ func (f *Federation) GetMember(asn uint32) (federation.Member, error) {
 // It returns the holders that have no certificate from the new root yet.
 func (f *Federation) ReplaceTLSRoot(ctx context.Context) (remaining []string, err error) {
 	clients, _ := f.listFederationClients(ctx) // Only RetireTLSRoot needs the repository.
-	err = updateAuthority(ctx, f.directory, func(root *identity.Authority) (err error) {
+	err = tlsauthority.Update(ctx, f.directory, func(root *identity.Authority) (err error) {
 		if !root.IsReplacingRoot() {
 			err = root.ReplaceRoot()
 		}
@@ -126,9 +127,9 @@ func (f *Federation) RetireTLSRoot(ctx context.Context) error {
 	// Until ReloadInterval after its renewal, a node may still present its certificate from the old root.
 	clock.Sleep(ctx, identity.ReloadInterval)
 	clients, listErr := f.listFederationClients(ctx)
-	return updateAuthority(ctx, f.directory, func(root *identity.Authority) error {
+	return tlsauthority.Update(ctx, f.directory, func(root *identity.Authority) error {
 		if !root.IsReplacingRoot() {
-			text, err := config.ReadText(GetTrustFile(f.directory), identity.MaxTrustUpdateBytes)
+			text, err := config.ReadText(tlsauthority.GetTrustFile(f.directory), identity.MaxTrustUpdateBytes)
 			if err == nil && root.ContainsRetiredRoot(text) { // An interrupted call has saved only the authority.
 				return nil
 			}

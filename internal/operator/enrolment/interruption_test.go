@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
 )
@@ -27,16 +28,16 @@ func TestInterruptedCommandChangesNoFile(t *testing.T) {
 		federation.RevokeMember(ctx, 64500), getError(federation.ReplaceTLSRoot(ctx)), federation.RetireTLSRoot(ctx),
 		getError(RevokeCredentials(ctx, "member", identity.RoleCA, "ca")), DecommissionRouter(ctx, "member/ca.toml", "r1"),
 	} {
-		assert.Equal(t, errInterrupted, err, index)
+		assert.Equal(t, tlsauthority.ErrInterrupted, err, index)
 	}
 	require.Equal(t, expected, readTree(t, "."))
 }
 
 func TestFailedInitCanBeRepeated(t *testing.T) {
 	directory, addresses := t.TempDir(), []string{"rpki.example.net"}
-	require.NoError(t, os.Mkdir(GetTrustFile(directory), 0o700)) // It fails the last write.
+	require.NoError(t, os.Mkdir(tlsauthority.GetTrustFile(directory), 0o700)) // It fails the last write.
 	require.Error(t, CreateFederation(directory, addresses))
-	require.NoError(t, os.Remove(GetTrustFile(directory)))
+	require.NoError(t, os.Remove(tlsauthority.GetTrustFile(directory)))
 	require.NoError(t, CreateFederation(directory, addresses))
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
@@ -18,6 +19,6 @@ func TestCommandRemovesTheCopyThatACrashLeftBesideALinkedAuthority(t *testing.T)
 	require.NoError(t, os.Symlink(target, link))
 	copyPath := filepath.Join(filepath.Dir(target), ".secret.json.tmp1")
 	require.NoError(t, os.WriteFile(copyPath, nil, 0o600))
-	require.NoError(t, updateAuthority(t.Context(), directory, func(*identity.Authority) error { return nil }))
+	require.NoError(t, tlsauthority.Update(t.Context(), directory, func(*identity.Authority) error { return nil }))
 	require.NoFileExists(t, copyPath)
 }

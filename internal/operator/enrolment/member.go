@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -19,7 +20,7 @@ func WriteRequest(directory, requestPath string, asn uint32) error {
 	if err := checkOutputPath(requestPath, requestType, asn); err != nil {
 		return err
 	}
-	lock, err := waitForLock(context.Background(), durable.LockDirectory, directory)
+	lock, err := tlsauthority.WaitForLock(context.Background(), durable.LockDirectory, directory)
 	if err != nil {
 		return config.NewFileError(directory, err)
 	}
@@ -48,7 +49,7 @@ func WriteRequest(directory, requestPath string, asn uint32) error {
 // InstallResponse checks the federation's response against the keys in
 // directory, and installs its certificates and trust anchor locator.
 func InstallResponse(directory, responsePath string) error {
-	return updateAuthority(context.Background(), directory, func(authority *identity.Authority) error {
+	return tlsauthority.Update(context.Background(), directory, func(authority *identity.Authority) error {
 		response, err := readDocument(responsePath, responseType, authority.ASN())
 		if err != nil {
 			return err
@@ -59,7 +60,7 @@ func InstallResponse(directory, responsePath string) error {
 		if err := authority.InstallCertificate([]byte(response.TLS), []byte(response.TLSRoot)); err != nil {
 			return config.NewFileError(responsePath, err)
 		}
-		if err := visitTrustFiles(directory, authority.CheckRootNotRetired); err != nil {
+		if err := tlsauthority.VisitTrustFiles(directory, authority.CheckRootNotRetired); err != nil {
 			return err
 		}
 		keyFile := filepath.Join(directory, ca.KeyFileName)

@@ -9,6 +9,7 @@ import (
 
 	"pathseal.example/pathseal/internal/authority/federation"
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/config"
@@ -19,7 +20,7 @@ import (
 // RevokeMember revokes every CA key and TLS authority of network asn, or queues that for WaitForRevocation or a running trust anchor.
 // One request is the whole decision, so an interrupted call revokes everything or nothing.
 func (f *Federation) RevokeMember(ctx context.Context, asn uint32) error {
-	return updateAuthority(ctx, f.directory, func(root *identity.Authority) error {
+	return tlsauthority.Update(ctx, f.directory, func(root *identity.Authority) error {
 		known, err := f.anchor.ProjectState() // An invalid file must not stop a revocation.
 		if _, isKnown := known.Members[asn]; !isKnown && !root.HasMemberRecord(asn) {
 			return errors.Join(config.InputErrorf("AS%d is not a member", asn), err, f.connectError)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
 )
@@ -23,7 +24,7 @@ func editCAConfig(ctx context.Context, configPath string, edit func(*ca.Config) 
 	if err != nil {
 		return config.NewFileError(configPath, err)
 	}
-	lock, err := waitForLock(ctx, durable.CreateLockFile, resolvedPath+".edit-lock")
+	lock, err := tlsauthority.WaitForLock(ctx, durable.CreateLockFile, resolvedPath+".edit-lock")
 	if err != nil {
 		return err
 	}
