@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"pathseal.example/pathseal/internal/rpki/aspa"
 )
 
 var errOverclaim = errors.New("certificate lists resources that its issuer does not hold")
@@ -65,8 +67,9 @@ type checkedObject struct {
 	err          error
 	serialNumber *big.Int
 	validity     Validity
-	// certificate is nil for a ROA, which keeps only its encoded content.
+	// certificate is nil for a signed object. An ASPA keeps aspaRecord, and a ROA only its encoded content.
 	certificate *Certificate
+	aspaRecord  *aspa.Record
 }
 
 func (c *Certificate) getValidity() Validity { return Validity{c.NotBefore, c.NotAfter} }
@@ -173,7 +176,7 @@ func (s *objectSet) findObject(name string) *checkedObject {
 
 func (a *authority) checkObject(name string, stored storedObject, crlURI string) *checkedObject {
 	object := &checkedObject{storedObject: stored, name: name}
-	certificate, err := parseObjectCertificate(name, stored.content)
+	certificate, err := object.parseCertificate()
 	if err == nil {
 		err = cmp.Or(certificate.CheckIssuer(a.certificate), certificate.checkCRLLocation(crlURI))
 	}
@@ -192,17 +195,24 @@ func (a *authority) checkObject(name string, stored storedObject, crlURI string)
 	return object
 }
 
-// parseObjectCertificate checks an object's profile and returns the certificate that its CA issued for it.
-func parseObjectCertificate(name string, content []byte) (*Certificate, error) {
-	switch extension := path.Ext(name); extension {
+// parseCertificate checks the object's profile, sets aspaRecord, and returns the certificate that its CA issued for it.
+func (o *checkedObject) parseCertificate() (*Certificate, error) {
+	switch extension := path.Ext(o.name); extension {
+	case ASPAExtension:
+		parsed, err := ParseASPA(o.content)
+		if err != nil {
+			return nil, err
+		}
+		o.aspaRecord = new(parsed.Record)
+		return parsed.Certificate, nil
 	case ROAExtension:
-		roa, err := ParseROA(content)
+		roa, err := ParseROA(o.content)
 		if err != nil {
 			return nil, err
 		}
 		return roa.Certificate, nil
 	case CertificateExtension:
-		certificate, err := ParseCertificate(content)
+		certificate, err := ParseCertificate(o.content)
 		if err == nil && !certificate.IsCA && !certificate.IsRouter {
 			return nil, errors.New("certificate is neither a CA nor a router certificate")
 		}

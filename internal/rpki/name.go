@@ -7,6 +7,7 @@ import (
 
 // File name extensions of repository objects (RFC 6481).
 const (
+	ASPAExtension        = ".asa"
 	CertificateExtension = ".cer"
 	CRLExtension         = ".crl"
 	ManifestExtension    = ".mft"

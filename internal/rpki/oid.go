@@ -39,6 +39,7 @@ var (
 	oidBinarySigning   = objectID{1, 2, 840, 113549, 1, 9, 16, 2, 46}
 	oidContentROA      = objectID{1, 2, 840, 113549, 1, 9, 16, 1, 24}
 	oidContentManifest = objectID{1, 2, 840, 113549, 1, 9, 16, 1, 26}
+	oidContentASPA     = objectID{1, 2, 840, 113549, 1, 9, 16, 1, 49}
 	oidContentXML      = objectID{1, 2, 840, 113549, 1, 9, 16, 1, 28}
 
 	oidSHA256          = objectID{2, 16, 840, 1, 101, 3, 4, 2, 1}

@@ -2,6 +2,8 @@ package rpki
 
 import (
 	"time"
+
+	"pathseal.example/pathseal/internal/rpki/aspa"
 )
 
 // products is what the objects of one set yield after the time and revocation checks.
@@ -11,6 +13,7 @@ type products struct {
 	// routerKeys have the expiry of their own certificate.
 	routerKeys []RouterKey
 	roas       []*checkedObject
+	aspas      []aspa.Record
 	children   []*Certificate
 	rejections []rejection
 }
@@ -32,6 +35,8 @@ func (s *objectSet) getProducts(now time.Time) *products {
 		switch {
 		case err != nil:
 			result.rejections = append(result.rejections, rejection{object, err})
+		case object.aspaRecord != nil:
+			result.aspas = append(result.aspas, *object.aspaRecord)
 		case object.certificate == nil:
 			result.roas = append(result.roas, object)
 		case object.certificate.IsCA:

@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"slices"
 	"time"
+
+	"pathseal.example/pathseal/internal/rpki/aspa"
 )
 
 // RouterSPKILength is the length of a P-256 SubjectPublicKeyInfo; its last 65
@@ -65,6 +67,8 @@ type Result struct {
 	// previous result's slice unless ROAsChanged.
 	ROAs        []ROAPayload
 	ROAsChanged bool
+	// ASPAs is the previous result's pointer while its content is unchanged.
+	ASPAs *aspa.Table
 	// NextValidationAt is the earliest time at which an object expires or
 	// becomes valid, or zero if none will.
 	NextValidationAt time.Time
@@ -100,6 +104,8 @@ type Validator struct {
 	// version counts changes to the inputs.
 	version uint64
 	roas    roaSet
+	// aspaRecords holds the contents of the valid ASPA objects, in the order of the last walk.
+	aspaRecords []aspa.Record
 
 	retention *OriginRetention
 	expired   map[authorityID]expiredMember
@@ -219,6 +225,7 @@ func (v *Validator) Validate(now time.Time) *Result {
 	})
 	result.ROAsChanged = v.roas.replaceObjects(walk.roas)
 	result.ROAs = v.roas.payloads
+	result.ASPAs = v.replaceASPAs(walk.aspas)
 	slices.SortFunc(result.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.URI, b.URI), cmp.Compare(a.Reason, b.Reason)) })
 	slices.Sort(result.DegradedASNs)
 	result.DegradedASNs = slices.Compact(result.DegradedASNs)
@@ -227,4 +234,16 @@ func (v *Validator) Validate(now time.Time) *Result {
 	v.previousVersion = v.version
 	v.previousTime = now
 	return result
+}
+
+// replaceASPAs builds no table for the many validations that change only keys.
+func (v *Validator) replaceASPAs(records []aspa.Record) *aspa.Table {
+	if slices.EqualFunc(records, v.aspaRecords, aspa.Record.Equal) {
+		return v.previous.ASPAs
+	}
+	v.aspaRecords = records
+	if table := aspa.NewTable(records).LimitSize(aspa.MaxTableSize); !table.Equal(v.previous.ASPAs) {
+		return table
+	}
+	return v.previous.ASPAs
 }

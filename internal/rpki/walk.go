@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"pathseal.example/pathseal/internal/rpki/aspa"
 )
 
 // Limits on the work and output that one member can cause.
@@ -23,7 +25,8 @@ type treeWalk struct {
 	directories map[string]directory
 	result      *Result
 	// roas holds the valid ROAs by hash.
-	roas map[[sha256.Size]byte][]byte
+	roas  map[[sha256.Size]byte][]byte
+	aspas []aspa.Record
 	// visited holds the keys of the CAs seen under the current child of the trust anchor.
 	visited map[[20]byte]bool
 	// retention is nil for standard validation. previousExpired is the previous walk's expired.
@@ -108,6 +111,7 @@ func (w *treeWalk) visitAuthority(ca *authority, chain Validity, depth int) {
 	for _, object := range products.roas {
 		w.roas[object.hash] = object.content
 	}
+	w.aspas = append(w.aspas, products.aspas...)
 	for _, key := range products.routerKeys {
 		lowerDeadline(&key.ExpiresAt, chain.NotAfter)
 		w.result.RouterKeys = append(w.result.RouterKeys, key)

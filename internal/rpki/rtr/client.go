@@ -133,10 +133,7 @@ func (c *Client) Run(ctx context.Context) {
 		startedAt = time.Now()
 		c.base = cmp.Or(c.offeredBase.Swap(nil), c.base)
 		previous := c.base
-		err := c.runSession(ctx, latestVersion)
-		if hasCode(err, CodeUnsupportedVersion) {
-			err = c.runSession(ctx, 0)
-		}
+		err := c.runHighestVersion(ctx)
 		if ctx.Err() != nil {
 			return
 		}
@@ -152,6 +149,24 @@ func (c *Client) Run(ctx context.Context) {
 		}
 		c.options.Handler.HandleError(err, false)
 		clock.Sleep(ctx, delay)
+	}
+}
+
+// runHighestVersion runs a session, and another of a lower version after each that the cache does not support.
+func (c *Client) runHighestVersion(ctx context.Context) error {
+	for version := uint8(latestVersion); ; {
+		err := c.runSession(ctx, version)
+		report, isReport := errors.AsType[*Error](err)
+		switch {
+		case !isReport || version == 0:
+			return err
+		case report.Code == CodeUnsupportedVersion:
+			version = min(version-1, report.version)
+		case report.Code == CodeASPAProviderList && !report.Received && c.options.PlainTCP:
+			version = aspaVersion - 1 // Earlier revisions of version 2 have another ASPA PDU, and the cache's other data is still needed.
+		default:
+			return err
+		}
 	}
 }
 
@@ -183,10 +198,13 @@ func (c *Client) runSession(ctx context.Context, version uint8) error {
 		c.server.Store(&server)
 	}
 	transport.watchdog, transport.minTimeout = &c.watchdog, &c.minTimeout
+	if transport.tlsState.NegotiatedProtocol == previousProtocol {
+		version = min(version, 1)
+	}
 	session := &clientSession{stream: transport, client: c, version: version}
 	if session.extended {
-		group.Go(func() { cancel(session.sendReports(ctx)) })
-		group.Go(func() { cancel(session.sendRefreshRequests(ctx)) })
+		group.Go(func() { cancel(session.sendReports(ctx, version)) })
+		group.Go(func() { cancel(session.sendRefreshRequests(ctx, version)) })
 	}
 	err = session.pollCache()
 	_ = session.sendErrorReport(session.version, err) // The session ends in either case.

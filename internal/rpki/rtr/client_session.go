@@ -188,13 +188,13 @@ func (s *clientSession) dispatchPDU() (pdu, error) {
 
 // sendReports sends the latest report at the start of the session and after each change. The
 // minimum interval grows with the answer count, which bounds the CPU time when many keys roll at once.
-func (s *clientSession) sendReports(ctx context.Context) error {
+func (s *clientSession) sendReports(ctx context.Context, version uint8) error {
 	var sent *api.RouterReport
 	var sentAnswers []api.ProbeAnswer
 	for {
 		if latest := s.client.report.Load(); latest != sent {
 			report := *latest
-			output := encoder{version: latestVersion}
+			output := encoder{version: version}
 			report.Answers = sortedset.New(report.Answers[:min(len(report.Answers), MaxListLength)], compareAnswers)
 			if sent == nil || sent.Details != report.Details {
 				if err := output.addReportDetails(report.Details); err != nil {
@@ -218,7 +218,7 @@ func (s *clientSession) sendReports(ctx context.Context) error {
 	}
 }
 
-func (s *clientSession) sendRefreshRequests(ctx context.Context) error {
+func (s *clientSession) sendRefreshRequests(ctx context.Context, version uint8) error {
 	limiter := NewRefreshLimiter(s.client.options.Cycle)
 	var requestedAt time.Time
 	defer func() {
@@ -236,7 +236,7 @@ func (s *clientSession) sendRefreshRequests(ctx context.Context) error {
 		if !clock.Sleep(ctx, limiter.Reserve().Delay()) {
 			return ctx.Err()
 		}
-		output := encoder{version: latestVersion}
+		output := encoder{version: version}
 		output.addPDU(typeRefreshRequest, 0)
 		if err := s.flushOutput(&output); err != nil {
 			return err

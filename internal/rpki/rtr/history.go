@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/rpki/aspa"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -18,9 +19,17 @@ type delta struct {
 	keys        []keyChange
 	roas        []roa.Change
 	retiredKeys []retiredKeyChange
+	// replacedASPAs holds the earlier record of each customer that has changed. It has no providers if there was none.
+	replacedASPAs []aspa.Record
 }
 
-func (d delta) countChanges() int { return len(d.keys) + len(d.roas) + len(d.retiredKeys) }
+func (d delta) countChanges() int {
+	count := len(d.keys) + len(d.roas) + len(d.retiredKeys)
+	for _, record := range d.replacedASPAs {
+		count += 1 + len(record.Providers)
+	}
+	return count
+}
 
 // snapshot is the immutable state of a server at one serial.
 type snapshot struct {
@@ -34,6 +43,7 @@ type snapshot struct {
 func (s *snapshot) createSuccessor(data Data) *snapshot {
 	latest := delta{keys: slices.Collect(sortedset.Diff(s.Keys, data.Keys, compareKeys))}
 	latest.retiredKeys = slices.Collect(sortedset.Diff(s.RetiredKeys, data.RetiredKeys, compareRetiredKeys))
+	latest.replacedASPAs = data.ASPAs.ListChanges(s.ASPAs)
 	for change := range roa.IterateChanges(s.ROAs, data.ROAs) {
 		latest.roas = append(latest.roas, change)
 		if len(latest.roas) > maxHistoryChangeCount {
@@ -67,14 +77,16 @@ func (s *snapshot) computeDelta(serial uint32, withExpiry bool) (delta, bool) {
 		merged.keys = append(merged.keys, step.keys...)
 		merged.roas = append(merged.roas, step.roas...)
 		merged.retiredKeys = append(merged.retiredKeys, step.retiredKeys...)
+		merged.replacedASPAs = append(merged.replacedASPAs, step.replacedASPAs...)
 	}
 	compare := CompareKeyContent
 	if withExpiry {
 		compare = compareKeys
 	}
 	return delta{
-		keys:        sortedset.Minimize(merged.keys, compare),
-		roas:        sortedset.Minimize(merged.roas, comparePayloads),
-		retiredKeys: sortedset.Minimize(merged.retiredKeys, compareRetiredKeys),
+		keys:          sortedset.Minimize(merged.keys, compare),
+		roas:          sortedset.Minimize(merged.roas, comparePayloads),
+		retiredKeys:   sortedset.Minimize(merged.retiredKeys, compareRetiredKeys),
+		replacedASPAs: merged.replacedASPAs,
 	}, true
 }

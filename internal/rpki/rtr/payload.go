@@ -10,6 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/revocation"
+	"pathseal.example/pathseal/internal/rpki/aspa"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -32,10 +33,12 @@ type RetiredKey struct {
 	RevokedAt time.Time
 }
 
-// Data is the immutable content of a cache. A standard session carries only Keys and ROAs.
+// Data is the immutable content of a cache. A standard session carries only Keys, ROAs and ASPAs.
 type Data struct {
-	Keys        []Key
-	ROAs        *roa.Table
+	Keys []Key
+	ROAs *roa.Table
+	// ASPAs is nil before protocol version 2.
+	ASPAs       *aspa.Table
 	Attestation model.Attestation
 	// ReadAt is a lower bound, on clock.Now, of the start of the quorum-confirmed repository read.
 	ReadAt time.Duration

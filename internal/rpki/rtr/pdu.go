@@ -1,5 +1,5 @@
-// Package rtr owns the RPKI-to-Router protocol, versions 0 (RFC 6810) and 1 (RFC 8210): the codec,
-// the server and the client. Extension PDUs appear only on TLS sessions that negotiated
+// Package rtr owns the RPKI-to-Router protocol, versions 0 (RFC 6810), 1 (RFC 8210) and 2 (draft-ietf-sidrops-8210bis):
+// the codec, the server and the client. Extension PDUs appear only on TLS sessions that negotiated
 // ExtensionProtocol; docs/cache.md specifies them.
 package rtr
 
@@ -14,7 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-// ExtensionProtocol is the ALPN name of RTR version 1 with the Pathseal extensions.
+// ExtensionProtocol is the ALPN name of RTR with the Pathseal extensions.
 const ExtensionProtocol = "pathseal-rtr/4"
 
 // previousProtocol is the version of the extensions that release 0.3.0 implements.
@@ -35,7 +35,7 @@ const (
 
 const (
 	headerLength  = 8
-	latestVersion = 1
+	latestVersion = 2
 )
 
 type pduType uint8
@@ -51,6 +51,7 @@ const (
 	typeCacheReset    pduType = 8
 	typeRouterKey     pduType = 9
 	typeErrorReport   pduType = 10
+	typeASPA          pduType = 11
 
 	typeAttestation    pduType = 192
 	typeViewStatus     pduType = 193
@@ -68,7 +69,7 @@ const (
 // ErrorCode is the code of an Error Report PDU.
 type ErrorCode uint16
 
-// The error codes of RFC 8210, section 12.
+// The error codes of RFC 8210, section 12, and the one that version 2 adds for ASPA PDUs.
 const (
 	CodeCorruptData ErrorCode = iota
 	CodeInternalError
@@ -79,6 +80,7 @@ const (
 	CodeUnknownWithdrawal
 	CodeDuplicateAnnouncement
 	CodeUnexpectedVersion
+	CodeASPAProviderList
 )
 
 // Error is a protocol error, either detected locally or received in an Error Report.
@@ -86,6 +88,8 @@ type Error struct {
 	Code     ErrorCode
 	Text     string
 	Received bool
+	// version is that of a received Error Report.
+	version uint8
 }
 
 // Error implements error. Received text is quoted and truncated.
@@ -122,7 +126,7 @@ func (p pdu) newMalformedError() error {
 
 // getLengthLimits returns zeros for a type that the session does not support.
 func getLengthLimits(version uint8, kind pduType, extended bool) (minimum, maximum uint32) {
-	if kind >= typeAttestation && !extended || kind == typeRouterKey && version == 0 {
+	if kind >= typeAttestation && !extended || kind == typeRouterKey && version == 0 || kind == typeASPA && version < aspaVersion {
 		return 0, 0
 	}
 	switch kind {
@@ -135,7 +139,9 @@ func getLengthLimits(version uint8, kind pduType, extended bool) (minimum, maxim
 	case typeIPv6Prefix:
 		return 32, 32
 	case typeEndOfData:
-		return 12 + 12*uint32(version), 12 + 12*uint32(version)
+		return 12 + 12*uint32(min(version, 1)), 12 + 12*uint32(min(version, 1))
+	case typeASPA:
+		return minASPALength, maxASPALength
 	case typeRouterKey:
 		return 32, maxRouterKeyLength
 	case typeErrorReport:
@@ -249,5 +255,5 @@ func parseErrorReport(message pdu) error {
 	if err := body.checkEnd(); err != nil {
 		return err
 	}
-	return &Error{Code: ErrorCode(message.getField()), Text: string(text), Received: true}
+	return &Error{Code: ErrorCode(message.getField()), Text: string(text), Received: true, version: message.getVersion()}
 }

@@ -82,7 +82,7 @@ func (s *serverSession) sendRevocations(current *snapshot) error {
 }
 
 func (s *clientSession) subscribeToRevocations() error {
-	output := encoder{version: latestVersion}
+	output := encoder{version: s.version}
 	if receiver := s.client.options.Revocations; receiver != nil && s.hasLatestExtensions() {
 		output.addSubscription(receiver.GetRevocationCursor())
 		s.isSubscribed = true

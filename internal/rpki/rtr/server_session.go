@@ -16,6 +16,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/revocation"
+	"pathseal.example/pathseal/internal/rpki/aspa"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -56,7 +57,7 @@ type serverSession struct {
 
 // getSessionID returns a different ID for each protocol version, as RFC 8210 recommends.
 func (s *serverSession) getSessionID() uint16 {
-	return s.server.options.SessionID ^ uint16(latestVersion-s.version)<<15
+	return s.server.options.SessionID ^ [latestVersion + 1]uint16{1 << 15, 0, 1 << 14}[s.version]
 }
 
 // getSnapshot returns the data that the session may serve, or nil. A standard router takes
@@ -184,6 +185,7 @@ func (s *serverSession) answerQuery(query pdu) error {
 			keys:        sortedset.Diff(nil, current.Keys, compareKeys),
 			roas:        iterateAnnouncements(current.ROAs),
 			retiredKeys: sortedset.Diff(nil, current.RetiredKeys, compareRetiredKeys),
+			aspas:       current.ASPAs.GetRecords(),
 		})
 	}
 	if query.getField() == s.getSessionID() {
@@ -191,6 +193,7 @@ func (s *serverSession) answerQuery(query pdu) error {
 			slices.SortFunc(changes.roas, comparePrefixChanges)
 			return s.sendResponse(current, responseChanges{
 				keys: slices.Values(changes.keys), roas: slices.Values(changes.roas), retiredKeys: slices.Values(changes.retiredKeys),
+				aspas: listASPAChanges(changes.replacedASPAs, current.ASPAs),
 			})
 		}
 	} else if s.announcedID {
@@ -207,6 +210,7 @@ type responseChanges struct {
 	keys        iter.Seq[keyChange]
 	roas        iter.Seq[roa.Change]
 	retiredKeys iter.Seq[retiredKeyChange]
+	aspas       []aspa.Record
 }
 
 func (s *serverSession) sendResponse(current *snapshot, changes responseChanges) error {
@@ -235,6 +239,9 @@ func (s *serverSession) sendResponse(current *snapshot, changes responseChanges)
 		output.addPDU(typeEndOfData, s.getSessionID(), current.serial)
 	} else {
 		if err := s.sendKeys(output, changes.keys); err != nil {
+			return err
+		}
+		if err := s.sendASPAs(output, changes.aspas); err != nil {
 			return err
 		}
 		pollSeconds := uint32(min(max(model.Cycle(s.server.options.Cycle).PollInterval(), time.Second), 2*time.Hour) / time.Second)

@@ -233,7 +233,7 @@ func TestTLSSessionWithoutALPNGetsNoExtension(t *testing.T) {
 func TestServerRefusesInvalidRequests(t *testing.T) {
 	_, address := startServer(t, ServerOptions{})
 	for request, expected := range map[string]ErrorCode{
-		"\x02\x02\x00\x00\x00\x00\x00\x08": CodeUnsupportedVersion,
+		"\x03\x02\x00\x00\x00\x00\x00\x08": CodeUnsupportedVersion,
 		"\x01\x02\x00\x00\xff\xff\xff\xff": CodeCorruptData,
 		"\x01\x02\x00\x00\x00\x00\x00\x00": CodeCorruptData,
 		"\x01\x05\x00\x00\x00\x00\x00\x08": CodeUnsupportedPDUType,

@@ -2,6 +2,7 @@ package rtr
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,6 +42,7 @@ type transfer struct {
 	keys        []keyChange
 	roas        roa.Delta
 	retiredKeys []retiredKeyChange
+	aspas       aspaTransfer
 	keyExpiry   time.Time
 	hasStatus   bool
 }
@@ -59,6 +61,8 @@ func (t *transfer) addPDU(message pdu) (complete bool, err error) {
 			change.Item.ExpiresAt = t.keyExpiry
 			t.keys = append(t.keys, change)
 		}
+	case typeASPA:
+		return false, t.aspas.addPDU(message, t.result.ASPAs)
 	case typeRetiredKey:
 		t.retiredKeys = append(t.retiredKeys, parseRetiredKey(message))
 	case typeKeyExpiry:
@@ -117,6 +121,7 @@ func (t *transfer) applyChanges(endOfData pdu) (err error) {
 	if err != nil {
 		return convertApplyError(err)
 	}
+	result.ASPAs = result.ASPAs.ApplyChanges(t.aspas.changes)
 	// A stale cache passes a revocation on with a shortened Expire Interval. That does not renew the data.
 	if base := t.base; base != nil && result.ExpireInterval < base.ExpireInterval &&
 		slices.ContainsFunc(t.keys, func(change keyChange) bool { return change.Withdraw }) {
@@ -125,7 +130,7 @@ func (t *transfer) applyChanges(endOfData pdu) (err error) {
 	t.keys = nil
 	t.roas = roa.Delta{}
 	t.retiredKeys = nil
-	return checkCounts(max(len(result.Keys), len(result.RetiredKeys)), result.ROAs.Len())
+	return cmp.Or(checkCounts(max(len(result.Keys), len(result.RetiredKeys)), result.ROAs.Len()), checkASPASize(result.ASPAs.GetSize()))
 }
 
 func checkCounts(keyCount, roaCount int) error {
