@@ -17,3 +17,8 @@ The wait also held back emergencies, as a model found in a review of the fix. At
 so a full drain would have revoked after 0.96 cycle, against the bound of 0.6. An unfinished emergency or an unpublished emergency revocation
 now ends the wait, and the same command revoked after 0.5 s. The payloads are then missing until they are signed, as in 8d20c4c.
 Test: `TestEmergencyEndsTheWaitForReplacementROAs`.
+
+A later version waited without a limit, and in an emergency for 0.1 cycle (`recovered-roas-delay-emergency-crl`). The premise was wrong: a manifest can list a
+ROA that only the CA's own state has revoked, because the recovered CRL lacks the entry too. Such a ROA now stays, and off the CRL, until the signer replaces it, so nothing waits.
+After a lost CA key rollover the trust anchor retains the ROAs when it withdraws the old certificate, so the wait remains only while that is still published.
+Test: `TestRevokedROAsStayUntilTheyAreReplacedInOneStep`.

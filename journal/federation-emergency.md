@@ -52,6 +52,10 @@ routes, but no fresh view loses a key.
 appends ordinary `key_revoked` entries to the ledger alone, 512 per Raft entry. A v0.3.0 CA obeys those too. The records restore them after a recovery,
 and the trust anchor, which keeps no state either, would repeat them.
 
+That left the keys valid while no trust anchor ran (`stopped-anchor-misses-order-deadline`). The order already is the federation's signed decision, and the
+trust anchor only sent back a list that a replica had computed. So the leader now appends the entries itself, and the endpoint and the trust anchor's loop are gone.
+The audit no longer excuses a late revocation by a fault of the trust anchor alone.
+
 ## Naming the members that must act
 
 A lease has no time in the replicated state, and an idle CA asks the leader only every 30 s. But every CA keeps a long-poll on the ledger open at
@@ -80,6 +84,8 @@ A run at scale 0.3 failed under a load of 350 in its scheduled phase, before the
   current time. So an order missed each key that was newer than the backup, and reported its member as done (`order-covers-keys-that-the-backup-lacks.json`).
 - Coverage by position missed a key that a cut-off CA had issued before the order and published after the deadline; the router then signed with it
   (`late-published-key-escapes-order`). The ledger cannot tell that key from a later one of a CA whose clock is behind. The CA knows its offset, so it compares the times and replaces the key.
-  The trust anchor and the progress table still do not count that key.
+  That still left the key valid if the CA stopped after publishing it. A manifest now states its real signing time, so the key's age is the difference of two times
+  on one clock. The replica records the certification at that age if an order lies between, and the deadline and the progress table then count the key.
+  The manifest's number and `thisUpdate` were rejected as that clock: both stay ahead after a correction, and every new key would be revoked meanwhile.
 - A CA that was paused past the deadline read the order before the revocations, and its emergency added a second, later row to the key report. The report now omits it.
 - The simulator's first order found a false violation: a view that brings a missing key and changes a ROA records the latter as the cause (`order-meets-late-roa-change.json`).

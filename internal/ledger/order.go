@@ -81,8 +81,10 @@ func (s *State) CoversKey(order *Order, key *Key) bool {
 		return true
 	}
 	// A recovery moves restored entries, and the publication of each key that it has lost, to later positions and times.
+	// So does a CA that is cut off; the repository then records when the key was certified.
 	issuedAt := key.getIssueTime()
-	if !order.Imported && !key.Imported && !issuedAt.Before(computeEpochStart(order.Request.Position)) {
+	isPublishedLate := key.CertifiedAt.Before(order.Request.At) && key.PublishedAt.After(order.Request.At)
+	if !order.Imported && !key.Imported && !isPublishedLate && !issuedAt.Before(computeEpochStart(order.Request.Position)) {
 		return false
 	}
 	// The emergency's request and the certificate are on the same CA's clock. The certificate has only whole seconds.
@@ -146,7 +148,7 @@ func (s *State) ListPendingOrders(member uint32, isSelected func(*Order) bool) (
 	return pending
 }
 
-// DescribeRevocation returns the entry with which the trust anchor revokes key at the deadline.
+// DescribeRevocation returns the entry with which the leader revokes key at the deadline.
 func (o *Order) DescribeRevocation(key *Key) Entry {
 	return Entry{
 		Kind: KindKeyRevoked, Cause: CauseEmergency, Member: key.Member, Router: key.Router, ASN: key.ASN, SKI: key.SKI,

@@ -105,6 +105,7 @@ func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCer
 		isRenewed := !isRetained && certificate.validity.NotAfter.After(key.ExpiresAt)
 		hasGainedASN := key.ASN == 0 && o.current.selectEntryASN(o.issuers, member, certificate.KeyID) != 0
 		if !isListed[certificate.SKI] && (!key.IsPublished() || isRenewed || hasGainedASN) {
+			o.addLateCertification(member, certificate, nextPoint)
 			o.addPublishedKey(member, certificate)
 			o.addUnpublishedRevocation(member, certificate.SKI)
 			hasNewKey = hasNewKey || !isRetained && o.superseded == nil

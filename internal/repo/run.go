@@ -47,7 +47,7 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 	})
 	err := process.Run(ctx, r.runLoop, r.transport.runSenders, r.monitorAlarms, r.followTrust, r.upgradeFormat,
 		r.monitorQuorum, r.storeReportedFacts, r.followClocks, r.runRestoration,
-		r.revocations.Run, r.deriveRevocations, r.closeReportStream, r.runRevocationImport)
+		r.revocations.Run, r.deriveRevocations, r.closeReportStream, r.runRevocationImport, r.enforceOrders)
 	return errors.Join(err, r.storage.Close())
 }
 

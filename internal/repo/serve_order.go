@@ -10,38 +10,11 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
-	"pathseal.example/pathseal/internal/revocation"
 )
 
 func (r *replica) registerOrderRoutes(mux *httpapi.Mux, readRule httpapi.Rule) {
 	httpapi.HandleJSON(mux, "POST "+api.PathOrderProgress, readRule, r.readOrderProgress)
-	httpapi.HandleQuery(mux, "GET "+api.PathOverdueKeys, httpapi.AllowFederation(identity.RoleCA), r.listOverdueKeys)
 	httpapi.HandleQuery(mux, "GET "+api.PathCAPresence, httpapi.AllowFederation(identity.RoleRepo), r.describePresence)
-}
-
-// isOrderCurrent reports whether a certificate that order covers can still be valid at now.
-func isOrderCurrent(order *ledger.Order, now time.Time) bool {
-	return now.Sub(order.Request.At) < revocation.CertificateLifetime+ledger.MaxClockLead
-}
-
-func (r *replica) listOverdueKeys(request *http.Request) (overdue api.OverdueKeys, err error) {
-	current, err := r.readLedger(request.Context())
-	if err != nil {
-		return overdue, err
-	}
-	now := r.clock.GetTime()
-	for _, order := range current.Ledger.ListOrders() {
-		if remaining := order.Deadline.Sub(now); remaining > 0 && (overdue.NextDeadline == 0 || remaining < overdue.NextDeadline) {
-			overdue.NextDeadline = remaining
-		}
-	}
-	isOverdue := func(order *ledger.Order) bool { return !order.Deadline.After(now) && isOrderCurrent(order, now) }
-	for _, order := range current.Ledger.ListPendingOrders(0, isOverdue) {
-		for _, key := range order.Keys[:min(len(order.Keys), api.MaxLedgerAppendCount-len(overdue.Revocations))] {
-			overdue.Revocations = append(overdue.Revocations, order.DescribeRevocation(&key))
-		}
-	}
-	return overdue, nil
 }
 
 func (r *replica) readOrderProgress(request *http.Request, query api.OrderQuery) (api.OrderProgress, error) {

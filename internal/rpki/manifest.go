@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
@@ -20,6 +21,8 @@ type Manifest struct {
 	Certificate *Certificate
 	Number      *big.Int
 	Validity    Validity
+	// SigningTime is at most the time of issue on the CA's clock. It is zero if the manifest states none.
+	SigningTime time.Time
 	// Hashes maps each listed file name to its SHA-256 hash.
 	Hashes map[string][sha256.Size]byte
 	// CRLName is the one CRL among the listed files.
@@ -66,12 +69,12 @@ func (m *Manifest) encodeContent() []byte {
 // ParseManifest parses der and verifies its signature with the embedded
 // certificate, whose issuer and validity period it does not check.
 func ParseManifest(der []byte) (*Manifest, error) {
-	certificate, content, err := parseSignedObject(der, oidContentManifest)
+	certificate, data, err := parseSignedData(der, oidContentManifest)
 	if err != nil {
 		return nil, err
 	}
-	manifest := &Manifest{Certificate: certificate}
-	if err := manifest.parseContent(content); err != nil {
+	manifest := &Manifest{Certificate: certificate, SigningTime: data.signingTime}
+	if err := manifest.parseContent(data.content); err != nil {
 		return nil, err
 	}
 	return manifest, nil

@@ -1,11 +1,13 @@
 package rpki
 
 import (
+	"cmp"
 	"crypto/rsa"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/big"
+	"time"
 )
 
 // ObjectTemplate describes the end-entity certificate of a manifest or ROA.
@@ -16,6 +18,8 @@ type ObjectTemplate struct {
 	SerialNumber *big.Int
 	// Validity also gives a manifest's thisUpdate and nextUpdate.
 	Validity Validity
+	// SigningTime is the start of Validity if it is zero.
+	SigningTime time.Time
 }
 
 func (i *Issuer) signObject(
@@ -34,7 +38,7 @@ func (i *Issuer) signObject(
 		return nil, err
 	}
 	data := signedData{contentType: contentType, content: content, chain: []*x509.Certificate{certificate.Certificate},
-		signingTime: certificate.NotBefore}
+		signingTime: cmp.Or(template.SigningTime, certificate.NotBefore)}
 	der, err := data.signContent(template.Key)
 	if err != nil {
 		return nil, err
@@ -44,6 +48,14 @@ func (i *Issuer) signObject(
 
 // parseSignedObject applies RFC 6488 section 3, except for path validation.
 func parseSignedObject(der []byte, contentType objectID) (*Certificate, []byte, error) {
+	certificate, data, err := parseSignedData(der, contentType)
+	if err != nil {
+		return nil, nil, err
+	}
+	return certificate, data.content, nil
+}
+
+func parseSignedData(der []byte, contentType objectID) (*Certificate, *signedData, error) {
 	if err := checkSize("signed object", der, MaxObjectSize); err != nil {
 		return nil, nil, err
 	}
@@ -58,5 +70,5 @@ func parseSignedObject(der []byte, contentType objectID) (*Certificate, []byte, 
 	if len(data.chain) != 1 || len(data.crls) > 0 || certificate.IsCA || certificate.IsRouter {
 		return nil, nil, errors.New("signed object must embed exactly its own end-entity certificate and no CRL")
 	}
-	return certificate, data.content, nil
+	return certificate, data, nil
 }

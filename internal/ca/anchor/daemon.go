@@ -92,8 +92,7 @@ func runAnchor(ctx context.Context, n *ca.Node) error {
 		_, invalid := a.directory.readOutbox(a.keys.stored.Certificate)
 		return invalid.joinErrors("")
 	})
-	return a.RunTasks(ctx, a.recoverMembers, a.followState, a.watchRollovers, a.watchRemovals, a.enforceOrders,
-		newOriginKeeper(a).mirrorRepository)
+	return a.RunTasks(ctx, a.recoverMembers, a.followState, a.watchRollovers, a.watchRemovals, newOriginKeeper(a).mirrorRepository)
 }
 
 func runStandby(ctx context.Context, n *ca.Node) error {

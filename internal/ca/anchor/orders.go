@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -15,12 +14,9 @@ import (
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
-	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
-
-const alarmOrderOverdue = "order_overdue"
 
 // checkOrderRequest returns the time from input to its deadline.
 func checkOrderRequest(input api.OrderRequest, cycle model.Cycle) (time.Duration, error) {
@@ -102,49 +98,4 @@ func (a *anchorDaemon) readProgress(ctx context.Context, query api.OrderQuery) (
 		return progress, httpapi.Errorf(http.StatusServiceUnavailable, "the repository does not answer; repeat the request: %w", err)
 	}
 	return progress, nil
-}
-
-// enforceOrders revokes the keys that an order has left at its deadline, until ctx ends. It keeps no state, so a successor continues it.
-func (a *anchorDaemon) enforceOrders(ctx context.Context) error {
-	a.Lease.WaitForLease(ctx)
-	for ctx.Err() == nil {
-		_, ledgerChanged := a.Ledger.WatchView()
-		delay := a.revokeOverdueKeys(ctx)
-		select {
-		case <-ledgerChanged:
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	return nil
-}
-
-// revokeOverdueKeys returns the delay until its next call. The revocations stay out of the federation's log, which every CA copies.
-// Their records survive a recovery, and so does the order.
-func (a *anchorDaemon) revokeOverdueKeys(ctx context.Context) time.Duration {
-	ctx, cancel := context.WithTimeout(ctx, ca.RecordTimeout)
-	defer cancel()
-	cycle := model.Cycle(a.Settings.Cycle)
-	retryDelay := min(retryInterval, cycle.PollInterval())
-	overdue, err := a.Repository.ListOverdueKeys(ctx)
-	switch {
-	case errors.Is(err, publication.ErrNoLedger): // The replicas are of v0.3.0.
-		return time.Duration(cycle)
-	case err != nil: // The lease loop reports an unreachable repository.
-		return retryDelay
-	case len(overdue.Revocations) == 0:
-		a.Daemon.Alarms.Clear(alarmOrderOverdue)
-		return min(cmp.Or(overdue.NextDeadline, time.Duration(cycle)), time.Duration(cycle))
-	}
-	result, err := a.Repository.AppendEntries(ctx, overdue.Revocations...)
-	if refusal := cmp.Or(result.Refusals...); refusal != nil {
-		err = refusal
-	}
-	if err != nil {
-		a.Daemon.Alarms.Raise(alarmOrderOverdue, daemon.SeverityCritical,
-			fmt.Sprintf("the deadline of a federation-wide emergency has passed, and its remaining keys are not revoked: %v", err))
-		return retryDelay
-	}
-	a.Daemon.Logger.Info("overdue router keys revoked", "count", len(overdue.Revocations))
-	return 0
 }

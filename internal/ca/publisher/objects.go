@@ -19,7 +19,7 @@ const (
 	filesPerIssuer = 2
 )
 
-// buildObjects returns the complete publication point and the content of its CRLs, or nil if the
+// buildObjects returns the complete publication point and the CA's revocations, or nil if the
 // published point is still right.
 func (p *Publisher) buildObjects(desired *Desired, roas objectSet, now time.Time) (objects objectSet, _ RevocationSet, err error) {
 	point := p.point.Load()
@@ -51,8 +51,12 @@ func (p *Publisher) buildObjects(desired *Desired, roas objectSet, now time.Time
 	p.state.Number = selectLargest(new(big.Int).Add(p.state.Number, big.NewInt(1)), big.NewInt(now.UnixMilli()))
 	p.state.ThisUpdate = computeThisUpdate(p.state.ThisUpdate, now)
 	p.issuedAt = now
+	listed := maps.Clone(revocations)
+	for _, file := range objects.selectRevokedROAs(revocations) {
+		delete(listed, FormatSerial(file.certificate.SerialNumber))
+	}
 	for _, issuer := range issuers {
-		if err := p.addCRLAndManifest(objects, issuer, revocations, now); err != nil {
+		if err := p.addCRLAndManifest(objects, issuer, listed, now); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -120,7 +124,7 @@ func (p *Publisher) addCRLAndManifest(objects objectSet, issuer *rpki.Issuer, re
 	// Every replaced manifest adds a CRL entry, so its serial is short: the number and 32 random bits.
 	serial := new(big.Int).Lsh(number, 32)
 	serial.Add(serial, big.NewInt(int64(rand.Uint32())))
-	template := rpki.ObjectTemplate{Key: key, SerialNumber: serial, Validity: validity}
+	template := rpki.ObjectTemplate{Key: key, SerialNumber: serial, Validity: validity, SigningTime: now}
 	manifest, err := issuer.IssueManifest(number, objects.selectByIssuer(issuer).listContents(""), template)
 	if err == nil {
 		objects[manifestName], err = parseObject(manifestName, manifest)

@@ -90,6 +90,14 @@ func (s objectSet) selectUnusableROAs() objectSet {
 	return selected
 }
 
+// selectRevokedROAs returns the ROAs that revocations lists. A recovery has lost the publication that replaced them.
+// They stay on the manifest and off the CRL until they are replaced again, so that no publication waits for that.
+func (s objectSet) selectRevokedROAs(revocations RevocationSet) objectSet {
+	selected := s.selectROAs()
+	maps.DeleteFunc(selected, func(_ string, file object) bool { return !revocations.HasCertificate(file.certificate) })
+	return selected
+}
+
 // subtractObjects returns the objects that other lacks or holds with a different content.
 func (s objectSet) subtractObjects(other objectSet) objectSet {
 	difference := objectSet{}
@@ -114,13 +122,20 @@ type publishedPoint struct {
 	certificatesHash string
 	// removedResources are those that the trust anchor is about to remove from the certificates.
 	removedResources rpki.Resources
-	// revocationCount is the length of the shortest CRL, or -1 if one of the CA's keys needs a new manifest and CRL.
+	// revocationCount is the length of the shortest CRL with the result of selectRevokedROAs,
+	// or -1 if one of the CA's keys needs a new manifest and CRL.
 	revocationCount int
+	// awaitsReplacement means that the payloads of unusable ROAs would leave the views with them.
+	awaitsReplacement bool
 
 	// storePoint derives the remaining fields.
 	manifestExpiresAt time.Time
 	objectCounts      map[model.SKI]int
 	revocations       RevocationSet
+}
+
+func (p *publishedPoint) omitRevokedROAs(objects objectSet) objectSet {
+	return objects.subtractObjects(objects.selectRevokedROAs(p.revocations))
 }
 
 func (p *Publisher) storePoint(point publishedPoint) {

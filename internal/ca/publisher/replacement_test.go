@@ -10,6 +10,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // publishTestROAs replaces the published ROAs with those of payloads.
@@ -36,7 +37,7 @@ func TestROAThatAnUnacknowledgedPublicationRevokedIsSignedAgain(t *testing.T) {
 	require.Len(t, p.validatePoint(t).ROAs, 2)
 }
 
-func TestFirstPublicationReplacesRevokedROAsInOneStep(t *testing.T) {
+func TestRevokedROAsStayUntilTheyAreReplacedInOneStep(t *testing.T) {
 	t.Parallel()
 	for name, isTakeover := range map[string]bool{"restart": false, "takeover": true} {
 		t.Run(name, func(t *testing.T) {
@@ -48,20 +49,27 @@ func TestFirstPublicationReplacesRevokedROAsInOneStep(t *testing.T) {
 			for _, file := range p.point.Load().objects.selectROAs() { // A recovery has lost their replacement.
 				p.state.Revocations.AddSerial(FormatSerial(file.certificate.SerialNumber), time.Now().Add(-time.Hour), file.certificate.NotAfter)
 			}
-			payloadCounts := make(chan int, 1)
+			revoked := p.point.Load().objects.selectROAs()
 			p.SetROAs(configured)
-			p.SetDesired(&Desired{Acknowledge: func(context.Context, model.Position) {
-				select {
-				case payloadCounts <- len(listPayloads(p.point.Load().objects.selectROAs())):
-				default:
-				}
-			}})
+			testutil.Must(p.readBack(t.Context()))
+			require.Nil(t, p.waitForReplacementROAs(t.Context()), "no roaSigner runs")
+			require.NoError(t, p.publishCertificates(t.Context(), &Desired{RevokedSerials: map[string]time.Time{"1": time.Now().Add(day)}}))
+			require.Len(t, p.validatePoint(t).ROAs, len(configured)-1)
+
+			payloadCounts := make(chan int)
+			p.SetDesired(&Desired{Acknowledge: func(context.Context, model.Position) {}})
+			p.SetPublishFunc(func(ctx context.Context, changes []publication.Change, uploadID uint64) (model.Position, error) {
+				defer func() { payloadCounts <- len(p.validatePoint(t).ROAs) }()
+				return p.options.Client.PublishUpload(ctx, changes, uploadID)
+			})
 			p.RequestReadBack()
 			startTask(t, func() error {
 				return p.Run(t.Context(), func(context.Context) bool { return isTakeover }, func(context.Context, ReadBack) error { return nil })
 			})
 			require.Equal(t, len(configured), <-payloadCounts)
-			require.Len(t, p.validatePoint(t).ROAs, len(configured))
+			testutil.WaitUntil(t, time.Minute, "no revoked ROA is published", func() bool {
+				return len(revoked.subtractObjects(p.point.Load().objects)) == len(revoked)
+			})
 		})
 	}
 }
@@ -70,7 +78,7 @@ func TestOnlyAnEmergencyBoundsTheWaitForReplacementROAs(t *testing.T) {
 	p := createOffline()
 	p.options.Cycle = 10 * time.Minute
 	p.SetROAs(createPayloads(1)) // No roaSigner runs.
-	p.storePoint(publishedPoint{objects: objectSet{"replaced.roa": {}}, issuers: *p.issuers.Load()})
+	p.storePoint(publishedPoint{objects: objectSet{"replaced.roa": {}}, issuers: *p.issuers.Load(), awaitsReplacement: true})
 	synctest.Test(t, func(t *testing.T) {
 		startedAt := time.Now()
 		time.AfterFunc(time.Hour, func() { p.SetEmergency(true) })

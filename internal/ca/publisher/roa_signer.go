@@ -88,7 +88,7 @@ func (s *roaSigner) publishPayloads(ctx context.Context, payloads []Payload) err
 		s.RequestReadBack()
 		return nil
 	}
-	contents := groupPayloads(s.selectCovered(payloads, point.objects, isUncovered))
+	contents := groupPayloads(s.selectCovered(payloads, point.omitRevokedROAs(point.objects), isUncovered))
 	update, err := s.prepareUpdate(ctx, point, contents)
 	if err != nil || update == nil {
 		return err
@@ -110,9 +110,8 @@ func (s *roaSigner) prepareUpdate(ctx context.Context, point *publishedPoint, co
 		return nil, fmt.Errorf("%w: %w", errQuotaExceeded, err)
 	}
 	// A publication whose response was lost may have revoked objects of the last attempt.
-	s.signed = maps.Clone(s.signed)
-	maps.DeleteFunc(s.signed, func(_ string, file object) bool { return point.revocations.HasCertificate(file.certificate) })
-	if err := s.signObjects(ctx, point.issuers[0], contents, published); err != nil {
+	s.signed = point.omitRevokedROAs(s.signed)
+	if err := s.signObjects(ctx, point.issuers[0], contents, point.omitRevokedROAs(published)); err != nil {
 		return nil, err
 	}
 	added := s.signed.subtractObjects(published)

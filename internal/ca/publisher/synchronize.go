@@ -77,12 +77,12 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 	return min(time.Until(p.computeReissueTime()), p.options.Cycle, time.Minute), quotaError
 }
 
-// waitForReplacementROAs returns the roaSigner's update if a publication without it would withdraw ROAs, as after a recovery
-// that has lost their replacement or a CA key rollover. It returns nil if the roaSigner's attempt fails, or once it has
+// waitForReplacementROAs returns the roaSigner's update if a publication without it would withdraw ROAs that no manifest
+// of this CA can list and that the trust anchor has not retained. It returns nil if the roaSigner's attempt fails, or once it has
 // delayed an emergency for as long as that may stage a key.
 func (p *Publisher) waitForReplacementROAs(ctx context.Context) *roaUpdate {
 	point := p.point.Load()
-	if p.roaPayloads.value.Load() == nil || len(point.objects.selectUnusableROAs()) == 0 ||
+	if p.roaPayloads.value.Load() == nil || !point.awaitsReplacement || len(point.objects.selectUnusableROAs()) == 0 ||
 		len(p.lostROAs.selectByIssuer(point.issuers[0])) > 0 {
 		return nil
 	}
@@ -195,10 +195,14 @@ func (p *Publisher) readBack(ctx context.Context) (ReadBack, error) {
 		return ReadBack{}, err
 	}
 	for name, file := range point.objects.selectROAs() {
-		// In the first case the repository has lost the publication that replaced the ROA.
-		if p.state.Revocations.HasCertificate(file.certificate) || p.IsPremature(file.certificate) {
-			point.objects[name] = object{content: file.content}
+		if p.IsPremature(file.certificate) {
+			point.objects[name], point.awaitsReplacement = object{content: file.content}, true
 		}
+	}
+	point.awaitsReplacement = point.awaitsReplacement || point.hasLostIssuer()
+	supersededCount := len(point.objects.selectRevokedROAs(p.state.Revocations))
+	if point.revocationCount >= 0 {
+		point.revocationCount += supersededCount
 	}
 	if roas := previous.objects.selectROAs(); len(roas) > 0 && point.readEpoch != previous.readEpoch &&
 		len(publication.SplitUpload(roas.subtractObjects(point.objects).listContents(""))) == 1 {
@@ -208,7 +212,7 @@ func (p *Publisher) readBack(ctx context.Context) (ReadBack, error) {
 	p.notifyWriters(previous, &point)
 
 	readBack := ReadBack{Certificates: map[string]*rpki.Certificate{}, Revocations: p.state.Revocations, Record: stored.Record}
-	readBack.HasPublishedROAs = !p.point.Load().manifestExpiresAt.IsZero() && len(point.objects.selectUnusableROAs()) == 0
+	readBack.HasPublishedROAs = !p.point.Load().manifestExpiresAt.IsZero() && len(point.objects.selectUnusableROAs())+supersededCount == 0
 	readBack.ListPayloads = func() memberlog.ROAs { return listPayloads(point.objects.selectROAs()) }
 	for name, file := range point.objects {
 		if c := file.certificate; c != nil && (c.IsCA || c.IsRouter) && !p.state.Revocations.HasCertificate(c) {
@@ -255,6 +259,14 @@ func (p *publishedPoint) hasOutdatedIssuer() bool {
 	current := p.issuers[0].Certificate
 	return slices.ContainsFunc(p.certificates, func(published *rpki.Certificate) bool {
 		return published.SKI == current.SKI && !published.Equal(current.Certificate)
+	})
+}
+
+// hasLostIssuer reports whether validators still accept the objects of a key that the CA no longer has. A recovery has then
+// brought back its certificate. The trust anchor retains their ROAs when it withdraws that again.
+func (p *publishedPoint) hasLostIssuer() bool {
+	return slices.ContainsFunc(p.certificates, func(published *rpki.Certificate) bool {
+		return !slices.ContainsFunc(p.issuers, func(issuer *rpki.Issuer) bool { return issuer.Certificate.SKI == published.SKI })
 	})
 }
 

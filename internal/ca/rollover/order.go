@@ -56,8 +56,8 @@ func (m *Machine) applyOrders(l *Ledger, now time.Time) {
 	}
 }
 
-// isIssuedBefore reports whether key is older than order. The ledger has such a key after the order if its publication was delayed,
-// and only the CA knows the offset of its clock. The certificate's time is rounded down to a second.
+// isIssuedBefore reports whether key is older than order. The ledger lacks such a key while its publication is delayed.
+// The certificate's time is rounded down to a second.
 func (l *Ledger) isIssuedBefore(key *Key, order *ledger.Order) bool {
 	latestIssueTime := key.ExpiresAt.Add(time.Second - CertificateLifetime + l.ClockOffset)
 	return order.IncludesMember(l.Member) && !key.ExpiresAt.IsZero() && latestIssueTime.Before(order.Request.At)
@@ -76,7 +76,7 @@ func (m *Machine) queueOrderedEmergency(l *Ledger, order *ledger.Order, now time
 	r.ID, r.Order = order.FormatEmergencyID(m.routerName), order.ID
 	r.Emergency, r.AllKeys, r.Justification = true, true, cause.Justification
 	r.CompromisedSKIs = m.listCompromisedKeys()
-	// If the trust anchor has missed the deadline too, a late CA takes as long as an expedited emergency may.
+	// If the repository has missed the deadline too, a late CA takes as long as an expedited emergency may.
 	r.OrderDeadline = clock.SelectLater(order.Deadline.Add(-l.ClockOffset),
 		now.Add(cycle.EmergencyStageTimeout()+cycle.EmergencyDrainTimeout()))
 }

@@ -10,7 +10,6 @@ import (
 const (
 	PathOrders        = "/v1/orders"          // trust anchor: POST OrderRequest returns OrderProgress
 	PathOrderProgress = "/v1/orders/progress" // replica: POST OrderQuery returns OrderProgress
-	PathOverdueKeys   = "/v1/orders/overdue"  // replica: GET OverdueKeys
 	PathCAPresence    = "/v1/orders/presence" // replica: GET CAPresence
 )
 
@@ -91,14 +90,6 @@ func (p *OrderProgress) ListManualMembers() (members []MemberProgress) {
 		}
 	}
 	return members
-}
-
-// OverdueKeys is what the trust anchor has to revoke.
-type OverdueKeys struct {
-	// Revocations has at most MaxLedgerAppendCount entries.
-	Revocations []ledger.Entry `json:"revocations,omitempty"`
-	// NextDeadline is the time until the next deadline of an order, or 0 if there is none.
-	NextDeadline time.Duration `json:"next_deadline_ns,omitempty"`
 }
 
 // CAPresence is what one replica knows of the members' CAs.

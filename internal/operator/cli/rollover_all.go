@@ -149,7 +149,7 @@ func describeOrder(progress *api.OrderProgress) string {
 	} else if progress.IsRepeated {
 		text += " has the same arguments and is in progress, so no other was started (give another --reason for that)"
 	}
-	return fmt.Sprintf("%s. Routers stop signing with the remaining keys at %s, and the trust anchor revokes them at %s.",
+	return fmt.Sprintf("%s. Routers stop signing with the remaining keys at %s, and the repository revokes them at %s.",
 		text, formatTimestamp(progress.SigningStopsAt), formatTimestamp(progress.Deadline))
 }
 

@@ -8,7 +8,7 @@ import (
 	"pathseal.example/pathseal/internal/ledger"
 )
 
-// A CA that resumes after the deadline can read the order before the trust anchor's revocations, and then starts the order's emergency.
+// A CA that resumes after the deadline can read the order before the leader's revocations, and then starts the order's emergency.
 func TestOrderedEmergencyThatStartsAfterItsKeyEndedHasNoRow(t *testing.T) {
 	summary := newSummary()
 	revokeActiveKey(&summary, ledger.CauseEmergency, 38.98)

@@ -38,7 +38,7 @@ func TestBrowserShowsAnOrderWithItsManualMembersFirst(t *testing.T) {
 	defer server.Close()
 	page := startBrowser(t)
 	page.runActions(chromedp.Navigate(server.URL))
-	page.expectText("#order-panel:not([hidden])", "2 of 5,000 keys left. The trust anchor revokes them in")
+	page.expectText("#order-panel:not([hidden])", "2 of 5,000 keys left. The repository revokes them in")
 	page.expectText("#order tbody tr", "AS2401replacing22switch its external routers: edge")
 	page.expectCount("#order tbody tr", 200)
 	page.expectText("#alarms", "1 members must act by hand")

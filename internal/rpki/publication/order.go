@@ -3,7 +3,6 @@ package publication
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -23,13 +22,4 @@ func (c *Client) ReadOrderProgress(ctx context.Context, query api.OrderQuery) (a
 		err = ErrNoOrders
 	}
 	return progress, err
-}
-
-// ListOverdueKeys returns the revocations that the deadlines of orders call for.
-func (c *Client) ListOverdueKeys(ctx context.Context) (api.OverdueKeys, error) {
-	overdue, err := callLedger[api.OverdueKeys](ctx, c, summaryBuildTime, http.MethodGet, api.PathOverdueKeys, nil)
-	if err != nil {
-		err = fmt.Errorf("list the overdue keys: %w", err)
-	}
-	return overdue, err
 }

@@ -15,7 +15,7 @@ import (
 // signingStopCycles is how long before an order's deadline routers stop signing. Key expiries have whole seconds, which can add one.
 const signingStopCycles = 0.5
 
-// indexOrders follows the key events. The CA of a key that the trust anchor revokes at the deadline may log nothing.
+// indexOrders follows the key events. The CA of a key that the repository revokes at the deadline may log nothing.
 func (h *History) indexOrders() {
 	slices.SortFunc(h.orders, func(a, b *ledger.Order) int { return a.Deadline.Compare(b.Deadline) })
 	for _, order := range h.orders {
@@ -92,7 +92,7 @@ func (c *RouterChecker) checkOverdueKeys(view *transition.Event) {
 			return
 		}
 		c.findings.Counts[P4].Checked++
-		if c.viewKeys[k.KeyID] != nil && view.ReadAt.Sub(c.findCARecovery(0, k.order.Deadline, view.ReadAt, allowed)) > allowed {
+		if c.viewKeys[k.KeyID] != nil && view.ReadAt.Sub(c.findRepositoryRecovery(k.order.Deadline, view.ReadAt, allowed)) > allowed {
 			c.addViolation(P4, "the view holds key %s of AS%d, although it was read %s after the deadline of order %s",
 				k.SKI, k.ASN, view.ReadAt.Sub(k.order.Deadline).Round(time.Millisecond), k.order.ID)
 		}

@@ -139,11 +139,22 @@ func (h *History) checkEmergencyDeadlines(findings *Findings, r *rollover, perio
 // a CA of network asn. That cycle covers an election, the expiry of a lease and a retry.
 // Of a fault that leaves a quorum only the start and end count, and only before allowed has elapsed.
 func (h *History) findCARecovery(asn uint32, start, end time.Time, allowed time.Duration) time.Time {
+	return h.findRecovery(asn, start, end, allowed, func(node *inventory.Node) bool {
+		return node.Role == identity.RoleRepo || node.Role == identity.RoleCA && node.ASN == asn
+	})
+}
+
+// findRepositoryRecovery is findCARecovery for the faults that involved a replica.
+func (h *History) findRepositoryRecovery(start, end time.Time, allowed time.Duration) time.Time {
+	return h.findRecovery(0, start, end, allowed, func(node *inventory.Node) bool { return node.Role == identity.RoleRepo })
+}
+
+func (h *History) findRecovery(asn uint32, start, end time.Time, allowed time.Duration, isNeeded func(*inventory.Node) bool) time.Time {
 	var electionTimes []time.Time
 	for _, f := range h.faults {
 		if f.Start.After(end) || f.Scope == scopeCacheRouter || f.Scope == scopeView || !slices.ContainsFunc(f.Nodes, func(id string) bool {
 			node := h.inventory.FindNode(id)
-			return node != nil && (node.Role == identity.RoleRepo || node.Role == identity.RoleCA && node.ASN == asn)
+			return node != nil && isNeeded(node)
 		}) {
 			continue
 		}

@@ -28,7 +28,7 @@ export function renderOrder({ ledger: { order }, getAge }) {
   const columns = ["Member", "State", "Keys", "Left", "Must act by hand"].map((name) => createElement("th", {}, name));
   setContent("order",
     createNote(`${formatNumber(order.remaining_key_count)} of ${formatCount(order.key_count, "key")} left. ` +
-      (secondsLeft > 0 ? `The trust anchor revokes them in ${formatSeconds(secondsLeft)}. ` : "The deadline has passed. ") +
+      (secondsLeft > 0 ? `The repository revokes them in ${formatSeconds(secondsLeft)}. ` : "The deadline has passed. ") +
       (order.request.reason ?? ""), secondsLeft > 0 ? "warning" : "error"),
     createElement("progress", { max: order.key_count, value: order.key_count - order.remaining_key_count, "aria-label": "Revoked keys" }),
     createElement("table", {}, createElement("thead", {}, createElement("tr", {}, columns)),
