@@ -18,6 +18,8 @@ type RouterConfig struct {
 	Name string `toml:"name"`
 	// Address is the host:port of the router's API.
 	Address string `toml:"address,omitempty"`
+	// DialsCA replaces Address for a router that connects to the CA.
+	DialsCA bool `toml:"dials_ca,omitempty"`
 	// ASN is the AS number for which the router signs. The default is the CA's.
 	ASN uint32 `toml:"asn,omitempty"`
 	// StandardRTR marks a router behind standard RTR caches, which cannot report.
@@ -40,12 +42,16 @@ func (r RouterConfig) validateAccess() error {
 	switch {
 	case r.External && r.Address != "":
 		return errors.New("external = true excludes address")
+	case r.DialsCA && (r.External || r.Address != ""):
+		return errors.New("dials_ca = true excludes address and external")
 	case r.External:
 		return nil
 	case r.RTRAddress.IsValid():
 		return errors.New("rtr_address requires external = true")
 	case cmp.Or(r.RequestCommand, r.SwitchCommand, r.StopCommand) != "":
 		return errors.New("request_command, switch_command and stop_command require external = true")
+	case r.DialsCA:
+		return nil
 	}
 	return daemon.ValidateAddress("address", r.Address)
 }

@@ -43,6 +43,8 @@ type Config struct {
 	OriginateFile config.Path    `toml:"originate_file,omitempty"`
 	// PrependCount is the number of extra copies of ASN on every route sent over eBGP.
 	PrependCount uint8 `toml:"prepend_count,omitempty" config:"zero"`
+	// CAs lists the api_listen of the network's active and standby CAs, which the router then dials.
+	CAs []string `toml:"ca,omitempty"`
 	// SigningKeyFile is a PKCS #8 key, for a router that no Pathseal CA manages.
 	SigningKeyFile config.Path `toml:"signing_key_file,omitempty"`
 	PreferSigned   string      `toml:"prefer_signed,omitempty"`
@@ -126,7 +128,7 @@ func (c *Config) Validate() error {
 		}
 	}
 	return cmp.Or(c.Common.Validate(), daemon.ValidateAddress("listen", c.Listen), c.CheckDistinctListeners(c.Listen),
-		c.validateTimers(), c.validateCaches(), c.validatePeers())
+		c.validateTimers(), c.validateCaches(), c.validateCAs(), c.validatePeers())
 }
 
 // getMaxSetSize returns 0 for the BGPsec format.

@@ -142,6 +142,7 @@ func (r *router) applyConfig(next *loadedConfig) error {
 		r.signing.signer.SetConfiguredKey(next.signingKey)
 		r.applyKeyChange()
 	}
+	r.caDialer.SetAddresses(next.CAs)
 	r.egress.SetBatchSignatures(next.BatchSignatures)
 	r.egress.SetMaxSetSize(next.getMaxSetSize())
 	if err := r.peerStates.followRenames(next.Peers); err != nil {

@@ -28,6 +28,7 @@ import (
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/reverse"
 	"pathseal.example/pathseal/internal/router/background"
 	"pathseal.example/pathseal/internal/router/egress"
 	"pathseal.example/pathseal/internal/router/ingress"
@@ -65,6 +66,7 @@ type router struct {
 	originateWriter durable.TimeoutWriter
 	viewClient      *view.Client
 	relay           *tunnel.Service
+	caDialer        *reverse.Dialer
 	views           *viewApplier
 	signing         *signingController
 	peers           peerSet
@@ -126,7 +128,7 @@ func Run(ctx context.Context, configPath string) error {
 	r.registerMetrics()
 	process.SetReloadHook(r.reloadConfig)
 	tasks := []func(context.Context) error{r.runSpeaker, r.views.followViews, r.monitorView, r.followKernel, r.monitorRouting,
-		r.saveIdlePeers, r.saveSessions, background.ReleaseIdleMemory}
+		r.saveIdlePeers, r.saveSessions, r.caDialer.Run, background.ReleaseIdleMemory}
 	tasks = append(tasks, func(ctx context.Context) error {
 		context.AfterFunc(ctx, endLifetime)
 		<-lifetime.Done()
@@ -143,7 +145,7 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 		daemon: process, logger: process.Logger, config: config, configPath: configPath, cycle: model.Cycle(config.Cycle),
 		table: rib.NewTable(), loaded: &loadedConfig{Config: &Config{}},
 		advertising: make(chan struct{}), endOfRIBGates: endOfRIBGates{byLink: map[*link]chan struct{}{}}, signals: newSignals(),
-		relay: tunnel.NewService(config.ASN), viewWaitEnded: make(chan struct{}),
+		relay: tunnel.NewService(config.ASN), viewWaitEnded: make(chan struct{}), caDialer: newCADialer(process, config),
 	}
 	r.viewClient = view.NewClient(view.Options{
 		Caches: config.Caches, ROASources: config.ROASources, NeedsKeys: config.BGPsec, StartedAt: clock.Now(),

@@ -65,6 +65,6 @@ func (m *member) checkSigner(ctx context.Context, settings ca.RouterConfig) erro
 	ctx, cancel := context.WithTimeout(ctx, signerCheckTimeout)
 	defer cancel()
 	client := m.newRouterClient(settings)
-	defer client.Close()
-	return client.Get(ctx, client.address+api.PathSigningKey, nil)
+	defer client.closeConnections()
+	return client.sendRequest(ctx, http.MethodGet, api.PathSigningKey, nil, nil)
 }

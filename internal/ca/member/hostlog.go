@@ -252,5 +252,5 @@ func openStandby(ctx context.Context, n *ca.Node) ([]func(context.Context) error
 		return nil, err
 	}
 	n.SetReloadHook(func(reloaded *ca.LoadedConfig) error { return h.applyReload(ctx, reloaded.Version) })
-	return h.listTasks(), nil
+	return append(h.listTasks(), acceptRouterConnections(n, nil).Run), nil
 }

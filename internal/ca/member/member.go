@@ -26,6 +26,7 @@ import (
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/reverse"
 	"pathseal.example/pathseal/internal/report"
 	"pathseal.example/pathseal/internal/revocation"
 )
@@ -55,6 +56,7 @@ type member struct {
 	events       *eventLog
 	inputs       chan memberInput
 	links        sync.WaitGroup
+	connections  *reverse.Registry
 	eventCounter *prometheus.CounterVec
 
 	// mutex lets API handlers read the remaining fields, which only the event loop writes.
@@ -114,6 +116,7 @@ func runMember(ctx context.Context, n *ca.Node) error {
 	client := httpapi.NewClient(n.Daemon.Credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
 	defer client.Close()
 	m.gates = newGateWatcher(n, report.NewClient(client.HTTP, n.Settings.Repository, n.Settings.Cycle.Duration()))
+	m.connections = acceptRouterConnections(n, m.wakeLink)
 	m.registerHandlers()
 	m.registerRouterMetrics()
 	n.Publisher.SetPublishFunc(m.log.publishObjects)
@@ -134,7 +137,7 @@ func runMember(ctx context.Context, n *ca.Node) error {
 		return m.gates.runQueries(ctx, m.applyEvidence)
 	}
 	tasks := append(m.log.listTasks(), m.runEventLoop, m.watchDecisions, m.log.runCommits, m.runRevocations, m.importHistory, watchGates)
-	err = n.RunTasks(ctx, m.recoverRouters, tasks...)
+	err = n.RunTasks(ctx, m.recoverRouters, append(tasks, m.connections.Run)...)
 	m.saver.waitForSaves()
 	return errors.Join(err, m.events.file.Close())
 }

@@ -20,6 +20,7 @@ const (
 	alarmGateHeld              = "gate_held"
 	alarmGateOverridden        = "gate_overridden"
 	alarmRouterUnreachable     = "router_unreachable"
+	alarmRouterConnectedTwice  = "router_connected_twice"
 	alarmRouterQuarantined     = "router_quarantined"
 	alarmRevocationUnpublished = "revocation_unpublished"
 	alarmRouterLosingKeys      = "router_losing_keys"
@@ -42,6 +43,7 @@ var routerAlarms = []struct {
 	{alarmKeyOverdue, daemon.SeverityWarning, "keys are older than key_lifetime"},
 	{alarmGateHeld, daemon.SeverityWarning, "rollovers have been held for three cycles"},
 	{alarmRouterUnreachable, daemon.SeverityWarning, "routers do not answer the CA"},
+	{alarmRouterConnectedTwice, daemon.SeverityCritical, "a second process with the credentials of these routers has been refused"},
 	{alarmRouterQuarantined, daemon.SeverityWarning, "routers get no key until a rollover is started"},
 	{alarmRevocationUnpublished, daemon.SeverityCritical,
 		"the repository has not acknowledged a revocation or emergency, so the keys of these routers are still valid"},
@@ -67,6 +69,8 @@ func (m *member) updateRouterAlarms(now, limit time.Time) time.Time {
 		addSubject(!status.RevokedSigningSKI.IsZero(), alarmRevokedKeyInUse, " ("+status.RevokedSigningSKI.String()+")")
 		addSubject(status.Quarantined, alarmRouterQuarantined, "")
 		addSubject(router.lastError != "" && !status.External, alarmRouterUnreachable, "")
+		duplicateAddress, isDuplicated := m.connections.FindDuplicate(router.name)
+		addSubject(isDuplicated, alarmRouterConnectedTwice, " (from "+duplicateAddress+")")
 		addSubject(router.lastError != "" && status.External, alarmCommandFailed, " ("+router.lastError+")")
 		addSubject(router.machine.IsLosingKeys(now) && !status.ReplacementSuspended, alarmRouterLosingKeys, "")
 		addSubject(status.ReplacementSuspended, alarmReplacementSuspended, "")

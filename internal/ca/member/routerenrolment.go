@@ -23,6 +23,9 @@ func (m *member) listEnrolledRouters() (routers []ca.RouterConfig) {
 		if !isListed || settings.External != router.External {
 			settings = ca.RouterConfig{Name: router.Name, Address: router.Address, External: router.External}
 		}
+		if settings.DialsCA = !settings.External && settings.Address == ""; settings.DialsCA {
+			settings.Address = dialledAddress
+		}
 		settings.ASN, settings.StandardRTR = router.ASN, router.StandardRTR
 		routers = append(routers, settings)
 	}
@@ -31,8 +34,8 @@ func (m *member) listEnrolledRouters() (routers []ca.RouterConfig) {
 
 // findOtherAddress returns the enrolled address of router if the file has another, or "".
 func (m *member) findOtherAddress(router *managedRouter) string {
-	if enrolled, _ := m.state.Routers.FindRouter(router.name); enrolled.Address != router.settings.Address {
-		return enrolled.Address
+	if enrolled, _ := m.state.Routers.FindRouter(router.name); getCallAddress(enrolled) != router.settings.Address {
+		return getCallAddress(enrolled)
 	}
 	return ""
 }

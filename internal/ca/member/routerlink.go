@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"reflect"
 	"slices"
 	"time"
@@ -45,8 +46,9 @@ type routerLink struct {
 
 // routerClient uses the key API of a Pathseal router.
 type routerClient struct {
-	*httpapi.Client
-	address string
+	// direct dials address, unless that is dialledAddress.
+	direct, dialled *httpapi.Client
+	address         string
 	// status is the result of the last call, or nil if it failed.
 	status *api.SigningKeyStatus
 }
@@ -55,13 +57,26 @@ func (m *member) newRouterClient(settings ca.RouterConfig) *routerClient {
 	expected := identity.Identity{ASN: m.Settings.ASN, Role: identity.RoleRouter, Name: settings.Name}
 	client := httpapi.NewClient(m.Daemon.Credentials, func(server identity.Identity) bool { return server == expected })
 	client.GetTime = m.Repository.EstimateTime
-	return &routerClient{Client: client, address: settings.Address}
+	dialled := &httpapi.Client{
+		HTTP:    &http.Client{Transport: m.connections.NewTransport(settings.Name), CheckRedirect: client.HTTP.CheckRedirect},
+		GetTime: client.GetTime,
+	}
+	return &routerClient{direct: client, dialled: dialled, address: settings.Address}
 }
+
+func (c *routerClient) sendRequest(ctx context.Context, method, path string, input, output any) error {
+	if c.address == dialledAddress {
+		return c.dialled.Do(ctx, method, c.address+path, input, output)
+	}
+	return c.direct.Do(ctx, method, c.address+path, input, output)
+}
+
+func (c *routerClient) closeConnections() { c.direct.Close() }
 
 // runRouterCalls polls a Pathseal router, and delivers and stops its keys, until ctx ends.
 func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link *routerLink) {
 	client := m.newRouterClient(link.settings)
-	defer client.Close()
+	defer client.closeConnections()
 	cycle := m.Settings.Cycle.Duration()
 	backOff := retry.NewBackOff(computeMaxRetryDelay(cycle))
 	callRouter := func(ctx context.Context, timeout time.Duration) (routerRequest, api.SigningKeyStatus, error) {
@@ -148,11 +163,11 @@ func (m *member) startRouterProbe(ctx context.Context, settings ca.RouterConfig)
 // waitForRouter returns once the router answers at settings.Address, or ctx ends.
 func (m *member) waitForRouter(ctx context.Context, settings ca.RouterConfig) {
 	client := m.newRouterClient(settings)
-	defer client.Close()
+	defer client.closeConnections()
 	cycle := m.Settings.Cycle.Duration()
 	for clock.Sleep(ctx, computeMaxRetryDelay(cycle)) {
 		callContext, cancel := context.WithTimeout(ctx, computeCallTimeout(cycle))
-		err := client.Get(callContext, client.address+api.PathSigningKey, &api.SigningKeyStatus{})
+		err := client.sendRequest(callContext, http.MethodGet, api.PathSigningKey, nil, &api.SigningKeyStatus{})
 		cancel()
 		if err == nil {
 			return
@@ -183,15 +198,16 @@ func (c *routerClient) applyRequest(ctx context.Context, request routerRequest, 
 	if c.status == nil || c.status.Lease != lease.LeaseID ||
 		!containsAllSKIs(c.status.StoppedSKIs, request.stoppedSKIs) || !containsAllSKIs(c.status.SuspectedSKIs, request.suspectedSKIs) {
 		stop := api.SigningKeyStop{Lease: lease, SKIs: request.stoppedSKIs, SuspectedSKIs: request.suspectedSKIs}
-		err := c.Post(ctx, c.address+api.PathSigningKeyStop, stop, nil)
+		err := c.sendRequest(ctx, http.MethodPost, api.PathSigningKeyStop, stop, nil)
 		if err != nil {
 			return status, httpapi.ExplainMissingPath(err)
 		}
 	}
 	if ski := request.delivery.SKI; ski.IsZero() || c.status != nil && c.status.DeliveredSKI == ski {
-		err = c.Get(ctx, c.address+api.PathSigningKey, &status)
+		err = c.sendRequest(ctx, http.MethodGet, api.PathSigningKey, nil, &status)
 	} else {
-		err = c.Post(ctx, c.address+api.PathSigningKey, api.KeyActivation{PrivateKey: request.delivery.PrivateKey, Lease: lease}, &status)
+		activation := api.KeyActivation{PrivateKey: request.delivery.PrivateKey, Lease: lease}
+		err = c.sendRequest(ctx, http.MethodPost, api.PathSigningKey, activation, &status)
 	}
 	if err == nil && status.Lease.Compare(lease.LeaseID) > 0 {
 		err = fmt.Errorf("this CA is superseded: the router has seen lease %d.%d", status.Lease.Epoch, status.Lease.Counter)

@@ -186,7 +186,7 @@ func (c *Client) Stream(ctx context.Context, method, url string, input any) (io.
 	}
 	if response.StatusCode/100 != 2 {
 		defer func() { _ = response.Body.Close() }()
-		return nil, readError(response)
+		return nil, ReadError(response)
 	}
 	return response.Body, nil
 }

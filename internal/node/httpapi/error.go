@@ -49,7 +49,8 @@ func WriteError(writer http.ResponseWriter, err error) {
 	WriteJSON(writer, status, Error{Message: err.Error()})
 }
 
-func readError(response *http.Response) error {
+// ReadError returns the *Error of a response that reports a failure.
+func ReadError(response *http.Response) error {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
 	apiError := &Error{Status: response.StatusCode}
 	if json.Unmarshal(body, apiError) != nil || apiError.Message == "" {

@@ -46,7 +46,7 @@ func newDecommissionRouterCommand() (command *cobra.Command) {
 
 func newEnrolRouterCommand() *cobra.Command {
 	var router ca.RouterConfig
-	command := newCAFileCommand("enrol-router NAME (HOST:PORT | --external)", "Add a signing router, by TLS name and API address", 2,
+	command := newCAFileCommand("enrol-router NAME (HOST:PORT | --dials-ca | --external)", "Add a signing router, by TLS name and API address", 2,
 		func(configPath string, arguments []string) (string, error) {
 			router.Name = arguments[0]
 			router.Address = strings.Join(arguments[1:], "")
@@ -57,6 +57,7 @@ func newEnrolRouterCommand() *cobra.Command {
 			return "Enrolled. After 'pathseal config reload ca', " + nextStep + ".", enrolment.EnrolRouter(configPath, router)
 		})
 	command.Args = cobra.RangeArgs(1, 2)
+	command.Flags().BoolVar(&router.DialsCA, "dials-ca", false, "the router connects to the CA, so it needs no inbound port")
 	command.Flags().BoolVar(&router.External, "external", false, "the router is another vendor's and generates its own keys")
 	command.Flags().Var((*asnFlag)(&router.ASN), "asn", "the router's AS number, if it is an additional one of the member")
 	command.Flags().BoolVar(&router.StandardRTR, "standard-rtr", false, "the router uses standard RTR caches and cannot report")

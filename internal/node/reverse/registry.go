@@ -1,0 +1,253 @@
+package reverse
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// ErrNotConnected is the error of a request to a router that has no connection.
+var ErrNotConnected = errors.New("the router has not connected to this CA: check that it runs, and that its setting ca lists this CA")
+
+// RegistryOptions configures a Registry.
+type RegistryOptions struct {
+	Credentials *identity.Credentials
+	// MaxRouterCount bounds the connections.
+	MaxRouterCount int
+	// OnConnected is optional. It must not block for long.
+	OnConnected func(routerName string)
+}
+
+// Registry holds the connection of each router of one network that has dialled this CA. It is safe for concurrent use.
+type Registry struct {
+	options   RegistryOptions
+	startedAt time.Time
+	// lifetime ends with Run.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+
+	mutex   sync.Mutex
+	routers map[string]*routerState
+	// changed is closed and replaced when a router gains or loses its connection.
+	changed chan struct{}
+}
+
+type routerState struct {
+	// connection is nil since disconnectedAt.
+	connection     *clientConnection
+	disconnectedAt time.Time
+	// duplicateAt is when a second connection was last refused, and duplicateAddress its source.
+	duplicateAt      time.Time
+	duplicateAddress string
+}
+
+type clientConnection struct {
+	*upgradedConnection
+	client *http.ClientConn
+}
+
+// NewRegistry returns a Registry that accepts the routers of mux's network.
+func NewRegistry(mux *httpapi.Mux, options RegistryOptions) *Registry {
+	r := &Registry{options: options, startedAt: time.Now(), routers: map[string]*routerState{}, changed: make(chan struct{})}
+	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
+	mux.HandleFunc("GET "+Path, httpapi.AllowSameNetwork(identity.RoleRouter), r.handleUpgrade)
+	return r
+}
+
+// Run closes every connection when ctx ends, so that the routers dial this CA's successor.
+func (r *Registry) Run(ctx context.Context) error {
+	<-ctx.Done()
+	r.endLifetime()
+	return nil
+}
+
+func (r *Registry) handleUpgrade(writer http.ResponseWriter, request *http.Request) {
+	name, certificate := httpapi.GetCaller(request).Name, r.options.Credentials.GetCertificate()
+	if err := r.admitRouter(request, name); err != nil {
+		httpapi.WriteError(writer, err)
+		return
+	}
+	hijacked, buffer, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		httpapi.WriteError(writer, err)
+		return
+	}
+	buffered, _ := buffer.Peek(buffer.Reader.Buffered())
+	connection := &clientConnection{upgradedConnection: newUpgradedConnection(hijacked, *request.TLS, buffered)}
+	go r.holdConnection(name, connection, certificate) // The return frees the server's buffers and the stack of the handshake.
+}
+
+// admitRouter refuses a router whose earlier connection still answers. So a copy of a router's credentials cannot take its place.
+func (r *Registry) admitRouter(request *http.Request, name string) error {
+	if upgrade := request.Header.Get("Upgrade"); upgrade != protocolName {
+		return httpapi.Errorf(http.StatusUpgradeRequired, "the header Upgrade is %.64q, expected %q", upgrade, protocolName)
+	}
+	existing, _, _ := r.findConnection(name)
+	if existing == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), redialTimeout)
+	defer cancel()
+	probe, _ := http.NewRequestWithContext(ctx, http.MethodGet, "https://router"+daemon.ReadyPath, nil) // The URL is valid.
+	response, err := r.sendRequest(existing, probe)
+	if err != nil {
+		r.removeConnection(name, existing)
+		return nil
+	}
+	_ = response.Body.Close()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if state := r.routers[name]; state != nil {
+		state.duplicateAt, state.duplicateAddress = time.Now(), request.RemoteAddr
+	}
+	return httpapi.Errorf(http.StatusConflict, "router %q is already connected from %s: stop one of the two, or revoke the credentials",
+		name, existing.RemoteAddr())
+}
+
+func (r *Registry) holdConnection(name string, connection *clientConnection, certificate []byte) {
+	defer r.removeConnection(name, connection)
+	_, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocolName)
+	if err != nil {
+		return
+	}
+	transport := &http.Transport{
+		Protocols: newProtocols(), DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return connection, nil },
+	}
+	if connection.client, err = transport.NewClientConn(r.lifetime, "http", "router:80"); err != nil || !r.addConnection(name, connection) {
+		return
+	}
+	if r.options.OnConnected != nil {
+		r.options.OnConnected(name)
+	}
+	_ = connection.waitForEnd(r.lifetime, r.options.Credentials, certificate)
+}
+
+// addConnection reports whether the router had no connection, and the Registry has capacity for it.
+func (r *Registry) addConnection(name string, connection *clientConnection) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.routers[name] == nil {
+		for otherName, state := range r.routers {
+			if state.connection == nil && time.Since(state.disconnectedAt) > redialTimeout {
+				delete(r.routers, otherName)
+			}
+		}
+		if len(r.routers) >= r.options.MaxRouterCount {
+			return false
+		}
+		r.routers[name] = &routerState{}
+	}
+	if r.routers[name].connection != nil {
+		return false
+	}
+	r.routers[name].connection = connection
+	r.announceChange()
+	return true
+}
+
+func (r *Registry) removeConnection(name string, connection *clientConnection) {
+	_ = connection.Close()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if state := r.routers[name]; state != nil && state.connection == connection {
+		state.connection, state.disconnectedAt = nil, time.Now()
+		r.announceChange()
+	}
+}
+
+// announceChange requires the mutex.
+func (r *Registry) announceChange() {
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+// findConnection returns the router's connection or, with nil, until when a running router may still be dialling.
+func (r *Registry) findConnection(name string) (connection *clientConnection, deadline time.Time, changed <-chan struct{}) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if state := r.routers[name]; state != nil {
+		return state.connection, state.disconnectedAt.Add(redialTimeout), r.changed
+	}
+	return nil, r.startedAt.Add(redialTimeout), r.changed
+}
+
+// FindDuplicate returns the address from which a second process with the router's credentials has dialled within the last minute.
+func (r *Registry) FindDuplicate(name string) (address string, isFound bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if state := r.routers[name]; state != nil && time.Since(state.duplicateAt) < time.Minute {
+		address, _, _ = net.SplitHostPort(state.duplicateAddress)
+	}
+	return address, address != ""
+}
+
+// waitForConnection fails at once for a router that is known to be down, as a refused dial does.
+func (r *Registry) waitForConnection(ctx context.Context, name string) (*clientConnection, error) {
+	for {
+		connection, deadline, changed := r.findConnection(name)
+		if connection != nil {
+			return connection, nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(time.Until(deadline)):
+			return nil, ErrNotConnected
+		case <-ctx.Done():
+			return nil, ErrNotConnected
+		}
+	}
+}
+
+// sendRequest exchanges nothing with a router whose certificate has been revoked or has expired since the handshake.
+func (r *Registry) sendRequest(connection *clientConnection, request *http.Request) (*http.Response, error) {
+	if err := r.options.Credentials.CheckRevocation(connection.state); err != nil {
+		return nil, err
+	}
+	plain := request.Clone(request.Context())
+	plain.URL.Scheme = "http"
+	return connection.client.RoundTrip(plain)
+}
+
+// NewTransport returns a transport to one router, whatever the host of a URL. Requests must be idempotent,
+// because one whose connection fails is repeated on the next.
+func (r *Registry) NewTransport(routerName string) http.RoundTripper {
+	return routerTransport{r, routerName}
+}
+
+type routerTransport struct {
+	registry *Registry
+	name     string
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t routerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx := request.Context()
+	for isRepeated := false; ; isRepeated = true {
+		connection, err := t.registry.waitForConnection(ctx, t.name)
+		if err != nil {
+			return nil, err
+		}
+		response, err := t.registry.sendRequest(connection, request)
+		if err == nil || ctx.Err() != nil {
+			return response, err
+		}
+		t.registry.removeConnection(t.name, connection)
+		if isRepeated || request.Body != nil && request.GetBody == nil {
+			return nil, err
+		}
+		if request = request.Clone(ctx); request.Body != nil {
+			if request.Body, err = request.GetBody(); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
