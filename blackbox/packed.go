@@ -103,6 +103,9 @@ func computeHopDigest(targetASN uint32, hops []hop, prefix netip.Prefix, set *pr
 	if hops[0].Leaf != nil {
 		return hops[0].Leaf.computeRootDigest(targetASN, hops, set)
 	}
+	if hops[0].Proof != nil {
+		return decodeProof(hops, set).computeRootDigest(targetASN, hops, set)
+	}
 	digest := sha256.Sum256(slices.Concat([]byte(attestationLabel), set.Hash[:], hops[0].Members, encodeHops(hops),
 		encodeUint32(targetASN)))
 	return digest[:]

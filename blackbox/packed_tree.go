@@ -86,6 +86,19 @@ func (c *cursor) readLeaf(trees []*merkleTree) *treeLeaf {
 	return leaf
 }
 
+// decodeProof returns the leaf that the proof of hops[0] describes.
+func decodeProof(hops []hop, set *prefixSet) *treeLeaf {
+	proof := cursor(hops[0].Proof)
+	tree := &merkleTree{Seed: proof.readBytes(nodeSize), Nodes: map[int][]byte{}}
+	leaf := &treeLeaf{Tree: tree, Index: proof.readInteger(1), Salt: proof.readBytes(nodeSize)}
+	tree.Nodes[leafCount+leaf.Index] = leaf.computeNode(hops, set)
+	for number := leafCount + leaf.Index; number > 1; number /= 2 {
+		tree.Nodes[number^1] = proof.readBytes(nodeSize)
+	}
+	requireFormat(leaf.Index < leafCount && len(proof) == 0, "proof %x has a wrong index or length", hops[0].Proof)
+	return leaf
+}
+
 // newSingleLeaf returns the only leaf of a tree for hops[0]. Its seed and salt are fixed, so that signatures stay deterministic.
 func newSingleLeaf(hops []hop, set *prefixSet) *treeLeaf {
 	tree := &merkleTree{Seed: bytes.Repeat([]byte{1}, nodeSize)}

@@ -81,6 +81,8 @@ type hop struct {
 	Members []byte `json:"members,omitempty"`
 	// Leaf is set if Signature is a batch signature.
 	Leaf *treeLeaf `json:"leaf,omitempty"`
+	// Proof is how "route show" gives Leaf.
+	Proof []byte `json:"proof,omitempty"`
 }
 
 func (h hop) String() string { return fmt.Sprintf("AS%d:%s", h.ASN, h.SKI) }
