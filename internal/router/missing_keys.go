@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/fallback"
+	"pathseal.example/pathseal/internal/router/view"
 )
 
 // This file tells Pathseal peers which keys are revoked, and tells each sender whether the router may have missed a revocation.
@@ -44,6 +45,15 @@ func newMissingKeyExchange() *missingKeyExchange {
 func (s *validationSnapshot) listMissingKeys() []model.KeyID {
 	ids := slices.Concat(s.view.ListRevokedKeys(maxAnnouncedKeyCount/2), slices.DeleteFunc(s.view.ListRetiredKeys(), s.isRetired))
 	return sortedset.New(ids[:min(len(ids), maxAnnouncedKeyCount)], model.KeyID.Compare)
+}
+
+// listNamedKeys adds the peer's own keys that are about to expire, since a standard cache does not tell the peer of that.
+func (l *link) listNamedKeys(current *validationSnapshot) []model.KeyID {
+	expiring := current.view.ListExpiringKeys(l.peer.config.ASN, l.peer.router.cycle, view.ReadClocks())
+	if len(expiring) == 0 {
+		return current.missingKeys
+	}
+	return sortedset.New(slices.Concat(current.missingKeys, expiring[:min(len(expiring), maxAnnouncedKeyCount/2)]), model.KeyID.Compare)
 }
 
 // announceMissingKeys follows a change of the applied snapshot's missingKeys or freshness.
@@ -87,12 +97,13 @@ func (l *link) exchangeMissingKeys() {
 	endOfFirstList := bgp.AppendExtension(nil, bgp.SubtypeMissingKeys, nil)
 	for l.exchangesMissingKeys() {
 		current := r.views.getAppliedSnapshot()
-		if messages := append(fallback.AppendMissingKeys(nil, sent, current.missingKeys), endOfFirstList...); len(messages) > 0 {
+		named := l.listNamedKeys(current)
+		if messages := append(fallback.AppendMissingKeys(nil, sent, named), endOfFirstList...); len(messages) > 0 {
 			if err := l.session.Write(messages); err != nil {
 				l.session.Close(err)
 			}
 		}
-		sent, endOfFirstList = current.missingKeys, nil
+		sent, endOfFirstList = named, nil
 		freshTime := current.getFreshTime()
 		rejected, hasFirstList := l.evaluateMissingKeys(current)
 		changed, delay := l.missingKeys.changed, r.cycle.PollInterval()

@@ -67,6 +67,19 @@ func TestRouterNamesRevokedKeysAndRetiredOnesAfterTheirPeriod(t *testing.T) {
 	h.connectPeer(upstreamASN, true).waitForMissingKeys(h.upstreamKey, h.originKey)
 }
 
+func TestRouterNamesAnExpiringKeyOnlyToItsOwnNetwork(t *testing.T) {
+	h, upstream, downstream, _ := startSigner(t, time.Minute)
+	h.upstreamKey.expiresAt = time.Now().Add(time.Minute)
+	h.publishKeys(h.upstreamKey, h.key)
+	upstream.waitForMissingKeys(h.originKey, h.upstreamKey)
+	downstream.waitForMissingKeys(h.originKey)
+	downstream.waitForRoutes(1, h.key)
+
+	h.upstreamKey.expiresAt = time.Now().Add(time.Hour)
+	h.publishKeys(h.upstreamKey)
+	upstream.waitForMissingKeys(h.originKey, h.key)
+}
+
 func TestFirstTableOfAStaleRouterThatDoesNotSignHasPathKeys(t *testing.T) {
 	h := newHarness(t, 2*time.Second)
 	h.startSigningRouter(nil)

@@ -163,6 +163,19 @@ func (v *View) IsExpiring(key *Key, cycle model.Cycle, now Instant) bool {
 	return isCertificateExpiring(key, cycle, now) || v.IsEnding(cycle, now.Boot)
 }
 
+// ListExpiringKeys returns, sorted, the keys of network asn whose own expiry is within the expiry margin. A stale or nil view has none.
+func (v *View) ListExpiringKeys(asn uint32, cycle model.Cycle, now Instant) (ids []model.KeyID) {
+	if v.ComputeFreshTime(cycle, now.Boot) <= 0 {
+		return nil
+	}
+	for index := v.findKeyIndex(model.KeyID{ASN: asn}); index < len(v.Keys) && v.Keys[index].ASN == asn; index++ {
+		if isCertificateExpiring(&v.Keys[index], cycle, now) {
+			ids = append(ids, v.Keys[index].KeyID)
+		}
+	}
+	return ids
+}
+
 func isCertificateExpiring(key *Key, cycle model.Cycle, now Instant) bool {
 	return !key.ExpiresAt.IsZero() && key.ExpiresAt.Sub(now.Wall) < cycle.ExpiryMargin()
 }
