@@ -9,6 +9,7 @@ require (
 	github.com/cenkalti/backoff/v5 v5.0.3
 	github.com/chromedp/chromedp v0.24.0
 	github.com/gaissmai/bart v0.32.2
+	github.com/google/go-tpm v0.9.8
 	github.com/mattn/go-isatty v0.0.14
 	github.com/mmcloughlin/avo v0.6.0
 	github.com/osrg/gobgp/v3 v3.37.0
