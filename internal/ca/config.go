@@ -40,6 +40,11 @@ type Config struct {
 	// MembersDirectory holds the member certificates that a trust anchor publishes.
 	MembersDirectory config.Path `toml:"members_directory,omitempty"`
 
+	// HostedDirectory selects a process that hosts members' CAs, and holds the authority directory of each.
+	HostedDirectory config.Path `toml:"hosted_directory,omitempty"`
+	// HostedPeers lists the API addresses of the other hosting processes.
+	HostedPeers []string `toml:"hosted_peers,omitempty"`
+
 	// KeyLifetime is the age at which a router key is overdue. Keys roll between 21/30 and 28/30 of it.
 	KeyLifetime config.Duration `toml:"key_lifetime,omitempty"`
 	// Freeze keeps the schedule from starting rollovers.
@@ -76,7 +81,7 @@ func (c *Config) Validate() error {
 	switch {
 	case c.TLS.IsZero():
 		return errors.New("a CA requires a [tls] table")
-	case c.KeyFile == "" || c.CertificateFile == "":
+	case c.HostedDirectory == "" && (c.KeyFile == "" || c.CertificateFile == ""):
 		return errors.New("key_file and certificate_file are required")
 	case len(c.Repository) == 0:
 		return errors.New("repository must list at least one replica")
@@ -84,6 +89,12 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("key_lifetime %s is not between 1s and %s", c.KeyLifetime, defaultKeyLifetime)
 	case c.ManifestLifetime.Duration() < 7*time.Second:
 		return fmt.Errorf("manifest_lifetime %s is below 7s", c.ManifestLifetime)
+	case c.HostedDirectory != "":
+		if err := c.validateHosting(); err != nil {
+			return err
+		}
+	case len(c.HostedPeers) > 0:
+		return errors.New("hosted_peers requires hosted_directory")
 	case c.TrustAnchor && (c.ASN != 0 || len(c.Routers)+len(c.ROAs) > 0 || c.ROAFile != ""):
 		return errors.New("trust_anchor excludes asn, [[router]], [[roa]] and roa_file")
 	case c.TrustAnchor && (c.Freeze || len(c.RemovedRouters) > 0):

@@ -12,14 +12,21 @@ const alarmFederationLogNotSaved = "federation_log_not_saved"
 
 // holdFederationLog makes a member's CA keep a copy of the federation's log, and push what a recovery has lost of it, until ctx ends.
 func (n *Node) holdFederationLog(ctx context.Context) error {
-	if n.Settings.TrustAnchor { // Its role follows that log.
-		<-ctx.Done()
+	if n.Settings.TrustAnchor || n.IsHosted() { // Its role or its process follows that log.
 		return nil
 	}
+	return HoldFederationLog(ctx, n.Settings, n.Daemon, n.Repository)
+}
+
+// HoldFederationLog keeps a copy of the federation's log in the data directory, until ctx ends.
+func HoldFederationLog(ctx context.Context, settings *Config, process *daemon.Daemon, repository logclient.Repository) error {
 	log, err := logclient.Open(logclient.Options[struct{}]{
-		Fold: logclient.NoFold{}, Repository: n.Repository, Cycle: model.Cycle(n.Settings.Cycle), Directory: n.Settings.DataDirectory.String(),
+		Fold: logclient.NoFold{}, Repository: repository, Cycle: model.Cycle(settings.Cycle), Directory: settings.DataDirectory.String(),
 		IsTrustedKey: func(model.SKI) bool { return true }, // Nothing acts on this copy, and the repository verifies a push.
-		Logger:       n.Daemon.Logger, ObserveSave: n.ObserveFederationLogSave,
+		Logger:       process.Logger,
+		ObserveSave: func(err error) {
+			SetErrorAlarm(process.Alarms, alarmFederationLogNotSaved, daemon.SeverityWarning, err)
+		},
 	})
 	if err != nil {
 		return err

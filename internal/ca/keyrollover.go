@@ -73,25 +73,29 @@ func (k *keyRollover) runSteps(ctx context.Context) error {
 	cycle := model.Cycle(k.Settings.Cycle.Duration())
 	backOff := retry.NewBackOff(min(cycle.PollInterval(), 2*time.Second))
 	for ctx.Err() == nil {
-		version := k.keys.getState().Rollover.Version
+		version, changed := k.keys.getState().Rollover.Version, k.Repository.Watch.WatchChanges()
 		err := k.runStep(ctx)
 		k.lastError.Store(&err)
 		state := k.keys.getState()
 		k.Daemon.Alarms.Set(state.newMachine(k.Settings).IsStalled(time.Now(), cycle.GateAlarmDelay()),
 			alarmCARolloverStalled, daemon.SeverityWarning, "the replacement of the CA key is waiting for "+k.getStatus().WaitingFor)
-		var delay time.Duration
+		var timeout <-chan time.Time
 		switch {
 		case err == nil && state.succession == nil:
 			backOff.Reset()
-			delay = cycle.MaxLeaseDuration()
+			if changed == nil {
+				timeout = time.After(cycle.MaxLeaseDuration())
+			}
 		case state.Rollover.Version != version:
 			backOff.Reset()
+			continue
 		default:
-			delay = backOff.NextBackOff()
+			timeout, changed = time.After(backOff.NextBackOff()), nil
 		}
 		select {
 		case <-k.changed:
-		case <-time.After(delay):
+		case <-changed:
+		case <-timeout:
 		case <-ctx.Done():
 		}
 	}
@@ -100,7 +104,8 @@ func (k *keyRollover) runSteps(ctx context.Context) error {
 
 func (k *keyRollover) runStep(ctx context.Context) error {
 	err := k.keys.refreshIssuers(ctx)
-	if httpapi.GetStatus(err) == http.StatusForbidden || err == nil && k.keys.getState().TrustHash != k.trustHash {
+	isTrustOutdated := httpapi.GetStatus(err) == http.StatusForbidden || err == nil && k.keys.getState().TrustHash != k.trustHash
+	if isTrustOutdated && !k.IsHosted() { // A hosting process reads it once for all of its CAs.
 		k.applyTrust(ctx)
 	}
 	if err != nil {

@@ -30,7 +30,7 @@ func (n *Node) openLease() error {
 		if err != nil {
 			return err
 		}
-		n.Lease = lease.NewKeeper(lease.DescribeHolder(n.Daemon.Name, n.Settings.APIListen), state)
+		n.Lease = lease.NewKeeper(n.describeHolder(), state)
 	}
 	n.Repository.SetLease(n.Lease.GetLease().LeaseID)
 	httpapi.HandleQuery(n.Daemon.Mux, "GET "+api.PathLease, httpapi.AllowRead, func(*http.Request) (api.LeaseStatus, error) {
@@ -43,6 +43,13 @@ func (n *Node) openLease() error {
 	n.Daemon.AddGauge("pathseal_ca_lease_held", "1 if this process holds its network's lease.",
 		func() float64 { return ConvertBool(n.Lease.GetStatus().State == api.LeaseActive) })
 	return nil
+}
+
+func (n *Node) describeHolder() string {
+	if n.IsHosted() {
+		return api.HostedHolderPrefix + n.hosting.Holder
+	}
+	return lease.DescribeHolder(n.Daemon.Name, n.Settings.APIListen)
 }
 
 func (n *Node) handleTakeover(request *http.Request) (api.LeaseStatus, error) {
@@ -59,11 +66,15 @@ func (n *Node) handleTakeover(request *http.Request) (api.LeaseStatus, error) {
 
 // runLease returns lease.ErrRoleChanged when this process gains or loses the lease.
 func (n *Node) runLease(ctx context.Context) error {
-	return n.Lease.Run(ctx, lease.Options{
+	options := lease.Options{
 		Repository: n.Repository, Duration: lease.ComputeDuration(n.Settings.Cycle.Duration()),
 		GetKey:    func() crypto.Signer { return n.GetIssuer().Key },
 		SaveState: n.leaseFile.SaveState, ObserveResult: n.observeLease,
-	})
+	}
+	if n.IsHosted() {
+		options.Watch, options.GetHostingLease = n.Repository.Watch, n.hosting.GetLease
+	}
+	return n.Lease.Run(ctx, options)
 }
 
 func (n *Node) observeLease(response api.LeaseResponse, err error) {

@@ -23,7 +23,7 @@ func TestReplacedKeyIsNoOwnKey(t *testing.T) {
 		issuers = append(issuers, NewIssuer(key, testutil.Must(rpki.IssueTrustAnchor(key, template))))
 		template.KeyLabel = rpki.NewKeyLabel(issuers[0].Certificate)
 	}
-	node := &Node{process: &process{keys: newKeyRing(&Config{}, issuers[2])}}
+	node := &Node{instance: &instance{keys: newKeyRing(&Config{}, issuers[2])}}
 	node.keys.addKey(issuers[1].Certificate.SKI, issuers[1].Key) // This process has run both rollovers.
 	var actual []bool
 	for _, issuer := range issuers {

@@ -26,9 +26,13 @@ import (
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
-// process is what a CA keeps when it changes between active and standby.
-type process struct {
-	role       Role
+// instance is what the CA of one network keeps when it changes between active and standby. A process has one, or hosts many.
+type instance struct {
+	role Role
+	// hosting is nil for a CA that has the process to itself.
+	hosting    *Hosting
+	loadConfig func() (*Config, error)
+	openDaemon func(*Node) (*daemon.Daemon, error)
 	ConfigPath string
 	// Settings is the configuration at start. Use it only for settings that a reload cannot change.
 	Settings *Config
@@ -47,7 +51,7 @@ type process struct {
 
 // Node is what the trust anchor and a member share, for one period as active or as standby CA.
 type Node struct {
-	*process
+	*instance
 	Daemon        *daemon.Daemon
 	Repository    *publication.Client
 	Publisher     *publisher.Publisher
@@ -81,36 +85,47 @@ type Roles struct{ TrustAnchor, Member Role }
 
 // Run runs the CA that configPath describes until ctx ends or the process is signalled.
 func (r Roles) Run(ctx context.Context, configPath string) error {
-	files, err := loadFiles(configPath)
+	settings, err := LoadConfig(configPath)
 	if err != nil {
 		return err
 	}
-	// A crash in saveIssuer leaves a copy of the key. A directory that has become read-only must not prevent the start.
-	_ = durable.RemoveTemporaryCopies(files.KeyFile.String())
 	// Signals keep their meaning between two nodes.
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGTERM, syscall.SIGINT)
 	defer stop()
 	_, stopReloads := signal.NotifyContext(ctx, syscall.SIGHUP)
 	defer stopReloads()
-	p := &process{ConfigPath: configPath, Settings: files.Config, keys: newKeyRing(files.Config, files.issuer)}
-	p.Ledger = follower.New(filepath.Join(files.DataDirectory.String(), ledgerFileName), files.ASN)
-	p.objectKeys = publisher.NewObjectKeySource()
-	defer p.objectKeys.Close()
-	p.role = r.Member
-	if files.TrustAnchor {
-		p.role = r.TrustAnchor
+	i := &instance{
+		role: r.Member, ConfigPath: configPath, objectKeys: publisher.NewObjectKeySource(),
+		loadConfig: func() (*Config, error) { return LoadConfig(configPath) },
+		openDaemon: func(n *Node) (*daemon.Daemon, error) { return daemon.New(identity.RoleCA, n.Settings.Common) },
 	}
-	p.files.Store(files)
+	defer i.objectKeys.Close()
+	if settings.TrustAnchor {
+		i.role = r.TrustAnchor
+	}
+	return i.run(ctx)
+}
+
+func (i *instance) run(ctx context.Context) error {
+	files, err := loadFiles(i.loadConfig)
+	if err != nil {
+		return err
+	}
+	// A crash in saveIssuer leaves a copy of the key. A directory that has become read-only must not prevent the start.
+	_ = durable.RemoveTemporaryCopies(files.KeyFile.String())
+	i.Settings, i.keys = files.Config, newKeyRing(files.Config, files.issuer)
+	i.Ledger = follower.New(filepath.Join(files.DataDirectory.String(), ledgerFileName), files.ASN)
+	i.files.Store(files)
 	for {
 		// A new node starts from the disk and the repository, so nothing survives from an earlier lease.
-		if err := (&Node{process: p}).runRole(ctx); !errors.Is(err, lease.ErrRoleChanged) {
+		if err := (&Node{instance: i}).runRole(ctx); !errors.Is(err, lease.ErrRoleChanged) {
 			return err
 		}
 	}
 }
 
 func (n *Node) runRole(ctx context.Context) (err error) {
-	n.Daemon, err = daemon.New(identity.RoleCA, n.Settings.Common)
+	n.Daemon, err = n.openDaemon(n)
 	if err != nil {
 		return err
 	}
@@ -120,7 +135,11 @@ func (n *Node) runRole(ctx context.Context) (err error) {
 	if err := n.Settings.CheckIdentity(credentials.Identity()); err != nil {
 		return config.NewFileError(n.ConfigPath, err)
 	}
-	n.Repository = publication.NewClient(credentials, n.Settings.Repository, cycle)
+	if n.IsHosted() {
+		n.Repository = n.hosting.Watch.NewClient(credentials)
+	} else {
+		n.Repository = publication.NewClient(credentials, n.Settings.Repository, cycle)
+	}
 	defer n.Repository.Close()
 	n.Ledger.SetRepository(n.Repository)
 	if err := errors.Join(n.openLease(), n.openPublisher()); err != nil {
@@ -173,6 +192,9 @@ func (n *Node) RunTasks(ctx context.Context, recoverOwner publisher.RecoverFunc,
 }
 
 func (n *Node) publishTLSRevocations(ctx context.Context) error {
+	if n.IsHosted() { // No command changes its directory.
+		return nil
+	}
 	getEpoch := func() uint64 { return n.Lease.GetStatus().Epoch }
 	return tlsrevocation.Run(ctx, n.Daemon, n.Repository, getEpoch, filepath.Dir(n.Settings.KeyFile.String()), &n.tlsWriter)
 }
@@ -182,7 +204,7 @@ func (n *Node) GetLoadedConfig() *LoadedConfig { return n.files.Load().LoadedCon
 
 // CheckConfig checks a configuration file and the key, certificate and ROA files that it names.
 func CheckConfig(configPath string) error {
-	files, err := loadFiles(configPath)
+	files, err := loadFiles(func() (*Config, error) { return LoadConfig(configPath) })
 	if err != nil {
 		return err
 	}
@@ -198,8 +220,8 @@ func (c *Config) CheckIdentity(holder identity.Identity) error {
 }
 
 // loadFiles accepts ROAs that cannot be published: they must not keep a CA from starting and revoking.
-func loadFiles(configPath string) (*loadedFiles, error) {
-	settings, err := LoadConfig(configPath)
+func loadFiles(loadConfig func() (*Config, error)) (*loadedFiles, error) {
+	settings, err := loadConfig()
 	if err != nil {
 		return nil, err
 	}
@@ -214,7 +236,7 @@ func loadFiles(configPath string) (*loadedFiles, error) {
 // SetReloadHook makes a reload call apply once every file has been read and checked.
 func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
 	n.Daemon.SetReloadHook(func() error {
-		files, err := loadFiles(n.ConfigPath)
+		files, err := loadFiles(n.loadConfig)
 		if err != nil {
 			return err
 		}

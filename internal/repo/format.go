@@ -37,7 +37,7 @@ func (s *state) hasAuthorityLogs() bool { return s.FormatVersion >= authorityFor
 func (s *state) getFormatVersion() byte { return max(initialFormatVersion, s.FormatVersion) }
 
 func (c *command) getFormatVersion() byte {
-	if c.StartsAuthorityLogs || c.ForeignPeers != nil || c.Log != nil || len(c.ServingNames) > 0 {
+	if c.StartsAuthorityLogs || c.ForeignPeers != nil || c.HostingLeaseChange != nil || c.Log != nil || len(c.ServingNames) > 0 {
 		return authorityFormatVersion
 	}
 	if c.Ledger != nil {

@@ -11,6 +11,7 @@ import (
 
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -91,7 +92,11 @@ func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) 
 		return response, httpapi.Errorf(http.StatusBadRequest,
 			"token must not be 0, and holder must be at most %d bytes without control characters", maxHolderBytes)
 	}
+	if httpapi.GetCaller(request).Role == identity.RoleHostedCA {
+		return s.serveHostingLease(request.Context(), input)
+	}
 	asn := httpapi.GetCaller(request).ASN
+	var certificatesHash string
 	s.waitForFirstCertificate(request.Context(), asn)
 	result, err := s.replica.commitCommand(request.Context(), func(current *state) (*command, error) {
 		issuers, err := s.validator.getIssuers(current)
@@ -101,10 +106,12 @@ func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) 
 		if err == nil && !input.ReadsLogs && current.hasCurrentLog(asn) {
 			err = httpapi.Errorf(http.StatusForbidden, "AS%d keeps its state in a log, which this CA's release cannot read; upgrade it", asn)
 		}
-		response.CertificatesHash = publication.HashCertificates(listRawCertificates(issuers[asn]), current.listRemovals(issuers)[asn])
-		response.TrustHash = current.Trust.formatHash()
-		stored := current.getPublisher(asn).Lease
-		if next := stored.computeSuccessor(input, current.Position.Epoch); next != stored {
+		certificatesHash = publication.HashCertificates(listRawCertificates(issuers[asn]), current.listRemovals(issuers)[asn])
+		stored, effective := current.getPublisher(asn).Lease, input
+		if current.inheritsLease(stored, input) {
+			effective.ReplacedVersion = stored.Version
+		}
+		if next := stored.computeSuccessor(effective, current.Position.Epoch); next != stored {
 			return &command{ASN: asn, Lease: stored.ID, LeaseChange: &leaseCommand{stored, next}}, err
 		}
 		return nil, err
@@ -112,17 +119,21 @@ func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) 
 	if err != nil {
 		return response, err
 	}
-	stored := result.getPublisher(asn).Lease
-	response.Granted = stored.Token == input.Token
-	response.Predecessor = stored.Predecessor
-	response.Version = stored.Version
-	response.Epoch = result.Position.Epoch
-	response.ReplicaCount = len(result.ReplicaNames)
-	response.Lease = api.Lease{ASN: asn, LeaseID: stored.ID, Holder: stored.Holder}
+	response = result.describeLease(asn, result.getPublisher(asn).Lease, input)
+	response.CertificatesHash = certificatesHash
 	if response.Granted {
 		err = response.Lease.Sign(s.replica.process.Credentials)
 	}
 	return response, err
+}
+
+// describeLease returns the unsigned response to request.
+func (s *state) describeLease(asn uint32, stored leaseState, request api.LeaseRequest) api.LeaseResponse {
+	return api.LeaseResponse{
+		Granted: stored.Token == request.Token, Lease: api.Lease{ASN: asn, LeaseID: stored.ID, Holder: stored.Holder},
+		Predecessor: stored.Predecessor, Version: stored.Version, TrustHash: s.Trust.formatHash(), ReplicaCount: len(s.ReplicaNames),
+		Epoch: s.Position.Epoch,
+	}
 }
 
 // commitLeased is commitCommand for a write of the calling CA, which must name the current lease.

@@ -18,10 +18,10 @@ import (
 
 var errNoLogs = httpapi.Errorf(http.StatusNotImplemented, "the authority logs start once every replica runs this release")
 
-// allowLogHolders admits every CA and operator, and the federation's caches.
+// allowLogHolders admits every CA and operator, and the federation's caches and hosting processes.
 func allowLogHolders(server, caller identity.Identity) bool {
 	return httpapi.AllowAnyNetwork(identity.RoleCA, identity.RoleOperator)(server, caller) ||
-		httpapi.AllowFederation(identity.RoleCache)(server, caller)
+		httpapi.AllowFederation(identity.RoleCache, identity.RoleHostedCA)(server, caller)
 }
 
 func (s *writeServer) registerLogRoutes(mux *httpapi.Mux) {

@@ -41,6 +41,8 @@ type state struct {
 	History        history
 	Trust          trustState
 	Ledger         ledger.State
+	// HostingLease selects the active one among the processes that host members' CAs.
+	HostingLease leaseState
 	// ForeignPeerRouters holds sorted reporter IDs; see storeForeignPeers.
 	ForeignPeerRouters []uint64
 	// IsRepublishing withholds RRDP after `repo recover`; see readServable.
@@ -97,8 +99,9 @@ type command struct {
 	Upload       *api.Upload
 	Trust        *trustCommand
 	// EndsRepublication clears state.IsRepublishing.
-	EndsRepublication bool
-	ForeignPeers      *foreignPeersCommand
+	EndsRepublication  bool
+	ForeignPeers       *foreignPeersCommand
+	HostingLeaseChange *leaseCommand
 	// StartsAuthorityLogs only raises the format version.
 	StartsAuthorityLogs bool
 }
@@ -145,6 +148,12 @@ func (s *state) applyChange(command *command) *state {
 		return s.applyLogCommand(command)
 	case command.ForeignPeers != nil:
 		next.ForeignPeerRouters = command.ForeignPeers.ReporterIDs
+		return &next
+	case command.HostingLeaseChange != nil:
+		if command.HostingLeaseChange.Expected != s.HostingLease {
+			return s
+		}
+		next.HostingLease = command.HostingLeaseChange.Next
 		return &next
 	case command.StartsAuthorityLogs:
 		return &next

@@ -3,6 +3,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/rand"
@@ -17,6 +18,7 @@ import (
 	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 const (
@@ -54,7 +56,10 @@ type Repository interface {
 type Options struct {
 	Repository Repository
 	Duration   time.Duration
-	// GetKey returns the CA's certified key.
+	// Watch and GetHostingLease are set for a hosted CA. As the holder, it repeats its request only after a change.
+	Watch           *publication.MemberWatch
+	GetHostingLease func() api.LeaseID
+	// GetKey returns the CA's certified key. It is nil for the lease of the hosting processes.
 	GetKey    func() crypto.Signer
 	SaveState func(State) error
 	// ObserveResult receives the result of every request.
@@ -134,9 +139,10 @@ func (k *Keeper) GetStatus() api.LeaseStatus {
 	} else if k.role == roleStandby {
 		status.State = api.LeaseStandby
 	}
-	if k.lastError != nil {
-		status.Error = k.lastError.Error()
-	} else if silence := time.Since(k.answeredAt); !k.answeredAt.IsZero() && silence > k.options.Duration/2 {
+	confirmedAt, watchErr := k.options.Watch.GetConfirmation()
+	if err := cmp.Or(k.lastError, watchErr); err != nil {
+		status.Error = err.Error()
+	} else if silence := time.Since(clock.SelectLater(k.answeredAt, confirmedAt)); !k.answeredAt.IsZero() && silence > k.options.Duration/2 {
 		status.Error = "the repository has not answered for " + silence.Round(time.Millisecond).String()
 	}
 	return status
@@ -265,8 +271,10 @@ func (k *Keeper) Run(ctx context.Context, options Options) (err error) {
 		k.mutex.Lock()
 		k.startedCount++
 		k.mutex.Unlock()
-		request := k.buildRequest()
-		if key := options.GetKey(); key != provenKey {
+		request, changed := k.buildRequest(), options.Watch.WatchChanges()
+		if options.GetKey == nil {
+			proof = nil
+		} else if key := options.GetKey(); key != provenKey {
 			proof, err = crypto.SignMessage(key, rand.Reader, request.EncodeProofInput(), crypto.SHA256)
 			if err != nil {
 				return err
@@ -288,8 +296,15 @@ func (k *Keeper) Run(ctx context.Context, options Options) (err error) {
 			delay = interval
 			backOff.Reset()
 		}
+		timeout := time.After(delay)
+		if changed != nil && err == nil && response.Granted {
+			timeout = nil
+		} else {
+			changed = nil
+		}
 		select {
-		case <-time.After(delay):
+		case <-timeout:
+		case <-changed:
 		case <-k.requested:
 		case <-options.Repository.WatchConflicts():
 		case <-ctx.Done():
@@ -301,6 +316,9 @@ func (k *Keeper) buildRequest() api.LeaseRequest {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	request := k.request
+	if k.options.GetHostingLease != nil {
+		request.HostingLease = k.options.GetHostingLease()
+	}
 	if k.role == roleStandby {
 		request.Previous = api.LeaseID{} // A recovered repository may not know that this lease was replaced.
 	}

@@ -107,7 +107,7 @@ func TestRolloverListOfANewHolderWaitsForItsRouters(t *testing.T) {
 // newEmptyNode allocates the unexported part of a ca.Node too, which otherwise only a running CA has.
 func newEmptyNode() *ca.Node {
 	node := &ca.Node{}
-	field := reflect.ValueOf(node).Elem().FieldByName("process")
+	field := reflect.ValueOf(node).Elem().FieldByName("instance")
 	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.New(field.Type().Elem()))
 	return node
 }

@@ -14,6 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/report"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // supersededQueryTimeout is the time that the leader gets to end a superseded long-poll.
@@ -50,6 +51,7 @@ type gateWatcher struct {
 	cycle     time.Duration
 	alarms    *daemon.Alarms
 	publisher *publisher.Publisher
+	watch     *publication.MemberWatch
 	requests  *latestValue[gateRequest]
 	exchanges sync.WaitGroup
 	// connectedAt is when every external router was last reported to have an RTR session, or the time of the first report.
@@ -59,7 +61,7 @@ type gateWatcher struct {
 func newGateWatcher(n *ca.Node, client *report.Client) *gateWatcher {
 	return &gateWatcher{
 		client: client, cycle: n.Settings.Cycle.Duration(), alarms: n.Daemon.Alarms, publisher: n.Publisher,
-		requests: newLatestValue[gateRequest](),
+		watch: n.Repository.Watch, requests: newLatestValue[gateRequest](),
 	}
 }
 
@@ -97,7 +99,7 @@ func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error 
 					w.requests.waitForChange(ctx, request.Wait-time.Since(sentAt))
 				}
 			} else if !superseded {
-				w.requests.waitForChange(ctx, min(w.cycle/2, 30*time.Second))
+				w.waitWhileIdle(ctx, len(request.ExternalRouters) > 0)
 			}
 		case !superseded:
 			if time.Since(succeededAt) > w.cycle {
@@ -107,6 +109,16 @@ func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error 
 		}
 	}
 	return nil
+}
+
+// waitWhileIdle returns when the next query without gates is due. A hosted CA needs none, unless it has external routers.
+func (w *gateWatcher) waitWhileIdle(ctx context.Context, hasExternalRouters bool) {
+	for !w.requests.waitForChange(ctx, min(w.cycle/2, 30*time.Second)) && w.watch != nil && !hasExternalRouters && ctx.Err() == nil {
+		confirmedAt, err := w.watch.GetConfirmation()
+		if err == nil || time.Since(confirmedAt) > w.cycle {
+			ca.SetErrorAlarm(w.alarms, ca.AlarmRepositoryUnreachable, daemon.SeverityWarning, err)
+		}
+	}
 }
 
 // updateSessionAlarm waits half a cycle, in which a restarted cache or a new leader gets the sessions back.

@@ -40,6 +40,8 @@ type Daemon struct {
 	Registry *prometheus.Registry
 	// Mux serves api_listen. Clients without a certificate reach only public routes.
 	Mux *httpapi.Mux
+	// WrapAPI, if it is set before Run, returns what serves api_listen in place of the arguments.
+	WrapAPI func(*tls.Config, http.Handler) (*tls.Config, http.Handler)
 	// Credentials is nil if the configuration has no [tls] table.
 	Credentials *identity.Credentials
 	// Descriptors limits the connections of all listeners. A role reserves its share before Run.
@@ -53,6 +55,8 @@ type Daemon struct {
 	closeOnce       sync.Once
 	ready           atomic.Pointer[func() bool]
 	readyConditions []func() bool
+	// serveTenant is set by NewTenant.
+	serveTenant func(context.Context, *Daemon)
 
 	reloadMutex sync.Mutex
 	reloadHook  func() error
@@ -85,18 +89,25 @@ func New(role identity.Role, settings Common) (*Daemon, error) {
 		return nil, err
 	}
 	d.startLogging(level)
-	if err := durable.RemoveTemporaryFiles(settings.DataDirectory.String(), "*"); err != nil {
+	d.Registry = prometheus.NewRegistry()
+	d.initialize(settings.DataDirectory.String())
+	d.registerProcessRoutes()
+	return d, nil
+}
+
+// initialize requires the Logger and the Registry.
+func (d *Daemon) initialize(dataDirectory string) {
+	if err := durable.RemoveTemporaryFiles(dataDirectory, "*"); err != nil {
 		d.Logger.Warn("the temporary files of an interrupted write are not removed", "error", err)
 	}
 	d.Alarms = NewAlarms(d.Logger)
 	d.Mux = httpapi.NewMux(d.Credentials)
-	if role == identity.RoleRouter { // A router reaches no replica, so its CA passes their time on.
+	if d.role == identity.RoleRouter { // A router reaches no replica, so its CA passes their time on.
 		d.Mux.OnCATime = d.Alarms.CheckClock
 	}
 	d.SetReady(false)
 	d.registerMetrics()
 	d.registerRoutes()
-	return d, nil
 }
 
 func (d *Daemon) startLogging(level slog.Level) {
@@ -173,6 +184,9 @@ func (d *Daemon) reloadConfig() error {
 // ctx, SIGTERM, SIGINT or a task's error cancels the tasks' context; Run then
 // waits for them and returns the first error other than cancellation.
 func (d *Daemon) Run(ctx context.Context, tasks ...func(context.Context) error) error {
+	if d.serveTenant != nil {
+		return d.runTenant(ctx, tasks)
+	}
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGTERM, syscall.SIGINT)
 	defer stop()
 	ctx, stopReloads := QueueReloadSignals(ctx)
@@ -187,14 +201,7 @@ func (d *Daemon) Run(ctx context.Context, tasks ...func(context.Context) error) 
 		return errors.Join(err, group.Wait())
 	}
 	d.Logger.Info("started", "version", GetVersion(), "pid", os.Getpid(), "api_listen", d.settings.APIListen)
-	for _, task := range tasks {
-		group.Go(func() error {
-			if err := task(ctx); ctx.Err() == nil || !errors.Is(err, ctx.Err()) {
-				return err
-			}
-			return nil
-		})
-	}
+	startTasks(ctx, group, tasks)
 	for ctx.Err() == nil {
 		trustChanged := d.watchTrust()
 		d.checkCredentialExpiry()
@@ -210,6 +217,17 @@ func (d *Daemon) Run(ctx context.Context, tasks ...func(context.Context) error) 
 	return group.Wait()
 }
 
+func startTasks(ctx context.Context, group *errgroup.Group, tasks []func(context.Context) error) {
+	for _, task := range tasks {
+		group.Go(func() error {
+			if err := task(ctx); ctx.Err() == nil || !errors.Is(err, ctx.Err()) {
+				return err
+			}
+			return nil
+		})
+	}
+}
+
 func (d *Daemon) startServers(ctx context.Context, group *errgroup.Group) error {
 	metricsConnectionCount := 0
 	if d.settings.MetricsListen != "" {
@@ -220,9 +238,13 @@ func (d *Daemon) startServers(ctx context.Context, group *errgroup.Group) error 
 		if err != nil {
 			return fmt.Errorf("api_listen: %w", err)
 		}
-		tlsListener := tls.NewListener(httpapi.QueueHandshakes(listener), d.Credentials.NewServerConfig(false))
+		tlsConfig, handler := d.Credentials.NewServerConfig(false), http.Handler(d.Mux)
+		if d.WrapAPI != nil {
+			tlsConfig, handler = d.WrapAPI(tlsConfig, handler)
+		}
+		tlsListener := tls.NewListener(httpapi.QueueHandshakes(listener), tlsConfig)
 		group.Go(func() error {
-			return httpapi.ServeWithLimit(ctx, tlsListener, d.Mux, d.Logger, d.Descriptors.GetRemainder())
+			return httpapi.ServeWithLimit(ctx, tlsListener, handler, d.Logger, d.Descriptors.GetRemainder())
 		})
 	}
 	if d.settings.MetricsListen != "" {

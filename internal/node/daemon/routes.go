@@ -32,23 +32,18 @@ func (d *Daemon) AddCounter(name, help string, getValue func() float64) {
 }
 
 func (d *Daemon) registerMetrics() {
-	d.Registry = prometheus.NewRegistry()
 	info := prometheus.NewGauge(prometheus.GaugeOpts{
 		Name: "pathseal_info", Help: "Role, name and version of this node.",
 		ConstLabels: prometheus.Labels{"role": string(d.role), "name": d.Name, "version": GetVersion()},
 	})
 	info.Set(1)
-	d.Registry.MustRegister(info, d.Alarms.gauge, collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	d.Registry.MustRegister(info, d.Alarms.gauge)
 	d.AddGauge("pathseal_ready", "1 if the node is ready.", func() float64 {
 		if d.IsReady() {
 			return 1
 		}
 		return 0
 	})
-	d.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
-		Name: "pathseal_log_dropped_lines_total", Help: "Log lines dropped because standard error blocked or failed.",
-	}, func() float64 { return float64(d.logQueue.droppedCount.Load()) }))
 	d.AddGauge("pathseal_cycle_seconds", "Configured cycle.", d.settings.Cycle.Duration().Seconds)
 	if d.Credentials != nil {
 		d.AddGauge("pathseal_tls_expiry_timestamp_seconds", "Earliest expiry along the node's TLS certificate chain.",
@@ -77,6 +72,14 @@ func (d *Daemon) registerRoutes() {
 		return struct{}{}, d.reloadConfig()
 	})
 	d.registerMonitoringRoutes(d.Mux, httpapi.AllowRead)
+}
+
+// registerProcessRoutes adds the metrics and the profiles that describe the whole process.
+func (d *Daemon) registerProcessRoutes() {
+	d.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	d.AddCounter("pathseal_log_dropped_lines_total", "Log lines dropped because standard error blocked or failed.",
+		func() float64 { return float64(d.logQueue.droppedCount.Load()) })
+	operatorOnly := httpapi.AllowSameNetwork(identity.RoleOperator)
 	d.Mux.HandleFunc("GET /debug/pprof/", operatorOnly, pprof.Index)
 	d.Mux.HandleFunc("GET /debug/pprof/profile", operatorOnly, pprof.Profile)
 	d.Mux.HandleFunc("GET /debug/pprof/trace", operatorOnly, pprof.Trace)

@@ -35,6 +35,8 @@ const (
 type Credentials struct {
 	files    Files
 	identity Identity
+	// trustSource is set by NewDependent.
+	trustSource *Credentials
 
 	mutex    sync.Mutex
 	current  *keyMaterial
@@ -124,6 +126,9 @@ func parseKeyMaterial(leaf Leaf, update []byte) (material *keyMaterial, err erro
 }
 
 func (c *Credentials) getMaterial() *keyMaterial {
+	if c.trustSource != nil {
+		return c.getDependentMaterial()
+	}
 	c.mutex.Lock()
 	if !c.files.IsZero() && c.reloadDone == nil && time.Since(c.loadedAt) >= ReloadInterval {
 		ctx, cancel := context.WithTimeout(context.Background(), reloadTimeout)
@@ -201,6 +206,7 @@ func (c *Credentials) setMaterial(material *keyMaterial) {
 // WatchTrust returns a channel that closes when the credentials or the revocations next change.
 // A changed file is noticed at the next use of the credentials.
 func (c *Credentials) WatchTrust() <-chan struct{} {
+	c = cmp.Or(c.trustSource, c)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.changed

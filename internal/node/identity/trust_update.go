@@ -2,6 +2,7 @@ package identity
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -86,6 +87,7 @@ func (c *Credentials) SaveTrustUpdates() error {
 
 // ApplyTrustUpdate verifies update and adds it to what the node trusts. SaveTrustUpdates makes that durable.
 func (c *Credentials) ApplyTrustUpdate(update []byte) error {
+	c = cmp.Or(c.trustSource, c)
 	c.updateMutex.Lock()
 	defer c.updateMutex.Unlock()
 	if len(update) == 0 || bytes.Equal(update, c.appliedUpdate) {
@@ -101,6 +103,7 @@ func (c *Credentials) ApplyTrustUpdate(update []byte) error {
 // RetainFileRevocations applies the revocations of the current ca_file like a trust update,
 // so that no later content of that file undoes them.
 func (c *Credentials) RetainFileRevocations() error {
+	c = cmp.Or(c.trustSource, c)
 	c.updateMutex.Lock()
 	defer c.updateMutex.Unlock()
 	material := c.getMaterial()

@@ -23,6 +23,11 @@ const uploadTimePerByte = time.Microsecond
 // Client writes the publication point and router list of the CA that holds its credentials.
 // Every call fails over across the replicas and has a timeout. It is safe for concurrent use.
 type Client struct {
+	// Watch is nil unless the client is a result of Watch.NewClient.
+	Watch *MemberWatch
+	// logChanged and ledgerChanged belong to the one goroutine that long-polls each.
+	logChanged, ledgerChanged <-chan struct{}
+
 	credentials *identity.Credentials
 	http        *httpapi.Client
 	replicas    *failover.Group
@@ -30,21 +35,29 @@ type Client struct {
 	lease          atomic.Pointer[api.LeaseID]
 	conflicts      chan struct{}
 	recordSequence atomic.Uint64
-	clock          atomic.Pointer[clockSample]
+	clock          *atomic.Pointer[clockSample]
 }
 
 // NewClient returns a client of replicas, each "host:port" or "https://host:port".
 func NewClient(credentials *identity.Credentials, replicas []string, cycle time.Duration) *Client {
+	return newClient(credentials, failover.NewGroup(replicas, cycle), new(atomic.Pointer[clockSample]))
+}
+
+func newClient(credentials *identity.Credentials, replicas *failover.Group, clock *atomic.Pointer[clockSample]) *Client {
 	return &Client{
 		credentials: credentials,
 		conflicts:   make(chan struct{}, 1),
 		http:        httpapi.NewClient(credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo)),
-		replicas:    failover.NewGroup(replicas, cycle),
+		replicas:    replicas,
+		clock:       clock,
 	}
 }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.http.Close() }
+func (c *Client) Close() {
+	c.http.Close()
+	c.Watch.close()
+}
 
 // Publish applies changes atomically and returns a position at which they are in effect on a
 // majority of disks. Repeating changes that are in effect succeeds. A *RefusalError is definite;

@@ -76,8 +76,8 @@ func (c *Client) PushEntries(ctx context.Context, lost []ledger.Entry) error {
 
 // ReadLedgerPage returns one page of entries.
 func (c *Client) ReadLedgerPage(ctx context.Context, read api.LedgerRead) (api.LedgerPage, error) {
-	wait := time.Duration(read.WaitSeconds * float64(time.Second))
-	return callLedger[api.LedgerPage](ctx, c, wait, http.MethodPost, api.PathLedgerEntries, read)
+	c.Watch.replaceLongPoll(ctx, &c.ledgerChanged, &read.WaitSeconds)
+	return callLedger[api.LedgerPage](ctx, c, convertSeconds(read.WaitSeconds), http.MethodPost, api.PathLedgerEntries, read)
 }
 
 // ReadLedgerPosition returns the ledger.Entry.Basis for a request that is made now.

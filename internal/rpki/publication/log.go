@@ -54,7 +54,7 @@ type LogResult struct {
 
 // callLog is callJSON for a request that a replica may take expectedDelay to answer.
 func callLog[Output any](ctx context.Context, c *Client, expectedDelay time.Duration, path string, input any) (Output, error) {
-	return failover.Call(ctx, c.replicas, expectedDelay, func(ctx context.Context, attempt failover.Attempt) (Output, error) {
+	output, err := failover.Call(ctx, c.replicas, expectedDelay, func(ctx context.Context, attempt failover.Attempt) (Output, error) {
 		output, err := exchangeJSON[Output](ctx, c, attempt, http.MethodPost, path, input)
 		switch httpapi.GetStatus(err) {
 		case http.StatusNotFound, http.StatusNotImplemented:
@@ -64,11 +64,14 @@ func callLog[Output any](ctx context.Context, c *Client, expectedDelay time.Dura
 		}
 		return output, err
 	})
+	c.Watch.observeFailure(err)
+	return output, err
 }
 
 // ReadLog returns one page of a log.
 func (c *Client) ReadLog(ctx context.Context, read api.LogRead) (api.LogPage, error) {
-	return callLog[api.LogPage](ctx, c, time.Duration(read.WaitSeconds*float64(time.Second)), api.PathLogRead, read)
+	c.Watch.replaceLongPoll(ctx, &c.logChanged, &read.WaitSeconds)
+	return callLog[api.LogPage](ctx, c, convertSeconds(read.WaitSeconds), api.PathLogRead, read)
 }
 
 // WriteLog applies write, and sets the Sequence of its Record. After an error it may still take effect, and repeating it is safe.

@@ -1,0 +1,212 @@
+package publication
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/retry"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+const (
+	// minWatchInterval lets one response cover many changes while the repository is busy.
+	minWatchInterval = 5 * time.Millisecond
+	// meanRecheckInterval is how often an unchanged member's CA reads the repository, which repeats what has failed locally.
+	meanRecheckInterval = 10 * time.Minute
+	// maxClockStep is the change of the local clock's error at which every CA reads the repository's time again.
+	maxClockStep = 5 * time.Second
+)
+
+// Watch replaces the long-polls and the periodic requests of the CAs in one process with a single long-poll.
+// It is safe for concurrent use.
+type Watch struct {
+	client *Client
+
+	mutex   sync.Mutex
+	members map[uint32]*MemberWatch
+	// cancelPoll ends the request in progress, which lacks a new member.
+	cancelPoll     context.CancelFunc
+	ledgerPosition uint64
+	confirmedAt    time.Time
+	lastError      error
+}
+
+// MemberWatch is one member's part of a Watch. Its methods also accept nil, for a CA that polls by itself.
+type MemberWatch struct {
+	watch *Watch
+	asn   uint32
+	// The remaining fields require watch.mutex.
+	version   uint64
+	changed   chan struct{}
+	recheckAt time.Time
+}
+
+// NewWatch returns a Watch that uses client, which has the credentials of a hosting process.
+func NewWatch(client *Client) *Watch {
+	return &Watch{client: client, members: map[uint32]*MemberWatch{}, cancelPoll: func() {}}
+}
+
+// NewClient returns the client of a member's CA, which is watched until Close. It has its own connections, so the repository
+// authenticates and limits it like any CA. They close after memberIdleTimeout.
+func (w *Watch) NewClient(credentials *identity.Credentials) *Client {
+	member := &MemberWatch{watch: w, asn: credentials.Identity().ASN, changed: make(chan struct{})}
+	client := newClient(credentials, w.client.replicas, w.client.clock)
+	client.Watch = member
+	client.http.GetTransport().IdleConnTimeout = MemberIdleTimeout
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.members[member.asn] = member
+	w.cancelPoll()
+	return client
+}
+
+// MemberIdleTimeout is how long a hosted CA keeps an unused connection to a replica.
+const MemberIdleTimeout = 5 * time.Second
+
+// GetLedgerPosition returns the position at the last response, or 0.
+func (w *Watch) GetLedgerPosition() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.ledgerPosition
+}
+
+// Run polls until ctx ends, with requests of at most wait. applyTrust is called with each new api.Trust.Hash, until it succeeds.
+func (w *Watch) Run(ctx context.Context, wait time.Duration, applyTrust func(context.Context) error) {
+	backOff := retry.NewBackOff(min(wait, time.Second))
+	request := api.MemberWatch{}
+	var clockOffset time.Duration
+	for ctx.Err() == nil {
+		pollContext, members := w.preparePoll(ctx, &request)
+		startedAt := time.Now()
+		changes, err := callLog[api.MemberChanges](pollContext, w.client, convertSeconds(request.WaitSeconds), api.PathMemberWatch, request)
+		if err != nil && pollContext.Err() != nil {
+			request.WaitSeconds = 0 // The new member's version is unknown.
+			continue
+		} else if err != nil {
+			w.mutex.Lock()
+			w.lastError = err
+			w.mutex.Unlock()
+			request.WaitSeconds = 0
+			clock.Sleep(ctx, backOff.NextBackOff())
+			continue
+		}
+		isClockStepped := (time.Until(changes.Time) - clockOffset).Abs() > maxClockStep
+		if isClockStepped {
+			clockOffset = time.Until(changes.Time)
+		}
+		w.applyChanges(members, changes, isClockStepped)
+		request.LedgerPosition, request.WaitSeconds = changes.LedgerPosition, wait.Seconds()
+		if changes.TrustHash != request.TrustHash && applyTrust(ctx) != nil {
+			clock.Sleep(ctx, backOff.NextBackOff())
+			continue
+		}
+		request.TrustHash = changes.TrustHash
+		backOff.Reset()
+		clock.Sleep(ctx, minWatchInterval-time.Since(startedAt))
+	}
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}
+
+// preparePoll sets request.Versions, and returns the request's context and its members. Only a long-poll is cancelled.
+func (w *Watch) preparePoll(ctx context.Context, request *api.MemberWatch) (context.Context, map[uint32]*MemberWatch) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.cancelPoll()
+	request.Versions = request.Versions[:0]
+	members := make(map[uint32]*MemberWatch, len(w.members))
+	for asn, member := range w.members {
+		members[asn] = member
+		request.Versions = request.Versions.AppendVersion(asn, member.version)
+		if member.version == 0 {
+			request.WaitSeconds = 0
+		}
+	}
+	if request.WaitSeconds > 0 {
+		ctx, w.cancelPoll = context.WithCancel(ctx)
+	}
+	return ctx, members
+}
+
+func (w *Watch) applyChanges(members map[uint32]*MemberWatch, changes api.MemberChanges, wakesAll bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := time.Now()
+	w.ledgerPosition, w.confirmedAt, w.lastError = changes.LedgerPosition, now, nil
+	for asn, version := range changes.Versions.IterateVersions() {
+		if member := members[asn]; member != nil {
+			member.version, member.recheckAt = version, time.Time{}
+		}
+	}
+	for _, member := range members {
+		if wakesAll || now.After(member.recheckAt) {
+			member.wakeReaders()
+			member.recheckAt = now.Add(meanRecheckInterval/2 + rand.N(meanRecheckInterval))
+		}
+	}
+}
+
+// wakeReaders requires watch.mutex.
+func (m *MemberWatch) wakeReaders() {
+	close(m.changed)
+	m.changed = make(chan struct{})
+}
+
+// WatchChanges returns a channel that closes once a read that starts after this call may be outdated. It is nil for a nil m.
+func (m *MemberWatch) WatchChanges() <-chan struct{} {
+	if m == nil {
+		return nil
+	}
+	m.watch.mutex.Lock()
+	defer m.watch.mutex.Unlock()
+	return m.changed
+}
+
+// GetConfirmation returns when the repository last answered the process, and the error of any later request.
+func (m *MemberWatch) GetConfirmation() (time.Time, error) {
+	if m == nil {
+		return time.Time{}, nil
+	}
+	m.watch.mutex.Lock()
+	defer m.watch.mutex.Unlock()
+	return m.watch.confirmedAt, m.watch.lastError
+}
+
+// observeFailure ends the member's waits, as the same fault would end a long-poll, so that their callers retry.
+func (m *MemberWatch) observeFailure(err error) {
+	if m != nil && err != nil {
+		m.watch.mutex.Lock()
+		defer m.watch.mutex.Unlock()
+		m.wakeReaders()
+	}
+}
+
+// replaceLongPoll waits in place of the replica, and then sets *waitSeconds to 0. *changed belongs to the caller's sequence of polls.
+func (m *MemberWatch) replaceLongPoll(ctx context.Context, changed *<-chan struct{}, waitSeconds *float64) {
+	if m == nil || *waitSeconds == 0 {
+		return
+	}
+	if *changed != nil {
+		select {
+		case <-*changed:
+		case <-ctx.Done():
+		}
+	}
+	*changed, *waitSeconds = m.WatchChanges(), 0
+}
+
+func (m *MemberWatch) close() {
+	if m != nil {
+		m.watch.mutex.Lock()
+		defer m.watch.mutex.Unlock()
+		if m.watch.members[m.asn] == m {
+			delete(m.watch.members, m.asn)
+		}
+	}
+}
