@@ -119,7 +119,9 @@ func (t *token) findSlot() (uint64, error) {
 		if label == t.label {
 			return slot, nil
 		}
-		labels = append(labels, label)
+		if label != "" { // A token has none until it is initialized.
+			labels = append(labels, label)
+		}
 	}
 	return 0, fmt.Errorf("no token has the label %q; the server has %q", t.label, labels)
 }
