@@ -72,9 +72,12 @@ type Config struct {
 	Transitions TransitionsConfig         `toml:"transitions,omitempty"`
 	Caches      []view.CacheConfig        `toml:"cache,omitempty"`
 	ROASources  []view.ROASourceConfig    `toml:"roa_source,omitempty"`
-	PrefixLists []policy.PrefixListConfig `toml:"prefix_list,omitempty"`
-	Policies    []policy.Config           `toml:"policy,omitempty"`
-	Peers       []PeerConfig              `toml:"peer,omitempty"`
+	PrefixLists []policy.PrefixListConfig `toml:"prefix_list,omitempty" config:"included"`
+	Policies    []policy.Config           `toml:"policy,omitempty" config:"included"`
+	PeerGroups  []PeerConfig              `toml:"peer_group,omitempty" config:"included"`
+	Peers       []PeerConfig              `toml:"peer,omitempty" config:"included"`
+	// Include names files with more of the four kinds of table above.
+	Include []config.Path `toml:"include,omitempty"`
 
 	warnings []string
 }
@@ -85,10 +88,20 @@ type TransitionsConfig struct {
 	SampleOneIn uint32      `toml:"sample_one_in,omitempty"`
 }
 
-// LoadConfig reads and validates a configuration file.
+// LoadConfig reads and validates a configuration file and those that it includes.
 func LoadConfig(path string) (*Config, error) {
 	settings := &Config{}
-	return settings, config.Load(path, settings)
+	files, err := config.Decode(path, settings)
+	if err != nil {
+		return settings, err
+	}
+	if err := files.Include(settings.Include); err != nil {
+		return settings, err
+	}
+	if err := settings.applyPeerGroups(files); err != nil {
+		return settings, files.LocateError(err)
+	}
+	return settings, files.LocateError(settings.Validate())
 }
 
 // Validate checks the settings and applies their defaults.

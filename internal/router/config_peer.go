@@ -58,9 +58,11 @@ type SessionConfig struct {
 	isRelayDisabled bool
 }
 
-// PeerConfig is one [[peer]] table.
+// PeerConfig is one [[peer]] or [[peer_group]] table.
 type PeerConfig struct {
 	SessionConfig
+	// Group names the [[peer_group]] that gives the settings which the peer omits.
+	Group string `toml:"group,omitempty"`
 	// NextHopIPv4 and NextHopIPv6 default to the session's local address.
 	NextHopIPv4 netip.Addr `toml:"next_hop_ipv4,omitempty"`
 	NextHopIPv6 netip.Addr `toml:"next_hop_ipv6,omitempty"`
@@ -113,7 +115,7 @@ func (c *Config) validatePeers() error {
 		peer.Name = cmp.Or(peer.Name, peer.Address)
 		peer.isRelayDisabled = peer.Relay != nil && !*peer.Relay
 		if err := cmp.Or(peer.validate(c), peer.parseFamilies(), peer.compilePolicy(c, local, library)); err != nil {
-			return fmt.Errorf("peer %d (%q): %w", index+1, peer.Name, config.AtIndex(err, "peer", index))
+			return peer.locateError(err, index)
 		}
 		if names[peer.Name] {
 			return config.AtIndex(fmt.Errorf("peer %q is listed twice", peer.Name), "peer", index)
@@ -131,6 +133,15 @@ func (c *Config) validatePeers() error {
 		earlierPeers[key] = append(earlierPeers[key], peer)
 	}
 	return c.validateListenerSettings()
+}
+
+// locateError marks err as being about the peer, which has index in Config.Peers.
+func (p *PeerConfig) locateError(err error, index int) error {
+	label := fmt.Sprintf("peer %d (%q)", index+1, cmp.Or(p.Name, p.Address))
+	if p.Group != "" {
+		label += fmt.Sprintf(" in group %.80q", p.Group)
+	}
+	return fmt.Errorf("%s: %w", label, config.AtIndex(err, "peer", index))
 }
 
 // validateListenerSettings checks the settings of which the listener has one per address, whatever the port and zone.

@@ -3,6 +3,7 @@ package router
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
@@ -39,16 +40,13 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sink := metricSink(metrics)
 	status := c.getStatus()
-	best, received := status.Routes.Best, status.Routes.Received
+	best := status.Routes.Best
 	for state, count := range map[string]int{
 		"valid": best.Valid, "stale": best.Stale, "retired": best.Retired, "unsigned": best.Unsigned, "local": best.Local,
 	} {
 		sink.emitGauge("best_routes", "Selected routes by state.", count, "state", state)
 	}
-	for state, count := range map[string]int{
-		"valid": received.Valid, "stale": received.Stale, "retired": received.Retired, "unsigned": received.Unsigned,
-		"pending": received.Pending, "invalid": received.Invalid, "filtered": received.Filtered,
-	} {
+	for state, count := range getCountsByState(status.Routes.Received) {
 		sink.emitGauge("received_routes", "Routes in Adj-RIB-In by state.", count, "state", state)
 	}
 	if c.expectsView() {
@@ -82,5 +80,19 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		sink.emitCounter("peer_sessions", "Sessions established.", uint64(peer.EstablishedCount), "peer", peer.Name)
 		sink.emitCounter("peer_updates_received", "UPDATEs received.", peer.UpdatesReceived, "peer", peer.Name)
 		sink.emitCounter("peer_prefixes_sent", "Prefixes announced or withdrawn.", peer.PrefixesSent, "peer", peer.Name)
+		sink.emitGauge("peer_advertised_prefixes", "Prefixes to which the peer has been sent a route.", peer.AdvertisedCount, "peer", peer.Name)
+		for state, count := range getCountsByState(peer.Received) {
+			sink.emitGauge("peer_received_routes", "Routes in the peer's Adj-RIB-In by state.", count, "peer", peer.Name, "state", state)
+		}
+		if peer.MaxPrefixes > 0 {
+			sink.emitGauge("peer_max_prefixes", "The peer's max_prefixes.", int(peer.MaxPrefixes), "peer", peer.Name)
+		}
+	}
+}
+
+func getCountsByState(received api.ReceivedCounts) map[string]int {
+	return map[string]int{
+		"valid": received.Valid, "stale": received.Stale, "retired": received.Retired, "unsigned": received.Unsigned,
+		"pending": received.Pending, "invalid": received.Invalid, "filtered": received.Filtered,
 	}
 }

@@ -102,7 +102,7 @@ func (p *peer) readStatus(tx *rib.ReadTx, retiredCount int, fresh bool) api.Peer
 	status := api.Peer{
 		Name: p.config.Name, Address: p.config.Address, ASN: p.config.ASN, Role: p.config.Role, State: "idle",
 		BGPsec: history.link.receivesBGPsec(), EstablishedCount: history.establishedCount,
-		UpdatesReceived: p.receiver.GetUpdateCount(), PrefixesSent: history.sentCount,
+		UpdatesReceived: p.receiver.GetUpdateCount(), PrefixesSent: history.sentCount, MaxPrefixes: p.receiver.GetPrefixLimit(),
 		Received: summarizeReceived(tx.GetCounts(p.receiver.Source()).States, retiredCount, fresh),
 	}
 	if history.link != nil {

@@ -28,31 +28,36 @@ func Load(path string, target any) error { return loadFile(path, target, true) }
 func LoadSubset(path string, target any) error { return loadFile(path, target, false) }
 
 func loadFile(path string, target any, isStrict bool) error {
-	text, err := ReadText(path, MaxFileBytes)
+	text, err := decodeFile(path, target, isStrict)
+	if validator, ok := target.(interface{ Validate() error }); ok && err == nil {
+		if err := validator.Validate(); err != nil {
+			return &InputError{File: path, Line: findLine(text, getErrorPath(err)), Err: err}
+		}
+	}
+	return err
+}
+
+func decodeFile(path string, target any, isStrict bool) (text []byte, err error) {
+	text, err = ReadText(path, MaxFileBytes)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	decoder, schema := toml.NewDecoder(bytes.NewReader(text)).EnableUnmarshalerInterface(), reflect.TypeFor[any]()
 	if isStrict {
 		decoder, schema = decoder.DisallowUnknownFields(), reflect.TypeOf(target)
 	}
 	if err := checkStructure(path, text, schema); err != nil {
-		return err
+		return nil, err
 	}
 	if err := decoder.Decode(target); err != nil {
-		return convertDecodeError(path, err)
+		return nil, convertDecodeError(path, err)
 	}
 	directory, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
-		return NewFileError(path, err)
+		return nil, NewFileError(path, err)
 	}
 	resolvePaths(reflect.ValueOf(target), directory)
-	if validator, ok := target.(interface{ Validate() error }); ok {
-		if err := validator.Validate(); err != nil {
-			return &InputError{File: path, Line: findErrorLine(text, err), Err: err}
-		}
-	}
-	return nil
+	return text, nil
 }
 
 func convertDecodeError(path string, err error) error {

@@ -33,13 +33,17 @@ func AtIndex(err error, key string, index int) error {
 
 var leadingKeyPattern = regexp.MustCompile(`^[a-z0-9_]*`)
 
-// findErrorLine returns the line of the setting that err is about, or of the nearest table around it, or 0.
-func findErrorLine(text []byte, err error) int {
-	var finder lineFinder
+// getErrorPath returns the keys and indexes that lead to the setting that err is about.
+func getErrorPath(err error) (path []string) {
 	for located := new(locatedError); errors.As(err, &located); err = located.error {
-		finder.path = append(finder.path, located.path...)
+		path = append(path, located.path...)
 	}
-	finder.path = append(finder.path, leadingKeyPattern.FindString(err.Error()))
+	return append(path, leadingKeyPattern.FindString(err.Error()))
+}
+
+// findLine returns the line of the setting at path, or of the nearest table around it, or 0.
+func findLine(text []byte, path []string) int {
+	finder := lineFinder{path: path}
 	finder.parser.Reset(text)
 	var table []string
 	lastIndexes := map[string]int{}

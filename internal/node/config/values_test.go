@@ -54,7 +54,7 @@ action = "b"
 		AtIndex(errors.New("name is invalid"), "inline", 1): 5,
 		atRule("action is invalid", 1):                      12, atRule("action is required", 0): 10,
 	} {
-		assert.Equal(t, expectedLine, findErrorLine([]byte(text), err), "%v", err)
+		assert.Equal(t, expectedLine, findLine([]byte(text), getErrorPath(err)), "%v", err)
 	}
 }
 

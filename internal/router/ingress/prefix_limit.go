@@ -12,6 +12,9 @@ func (r *Receiver) exceedsPrefixLimit(tx *rib.ReadTx) bool {
 	return limit > 0 && counts.PrefixCount-counts.RetainedCount-counts.ClusterLoopCount > limit
 }
 
+// GetPrefixLimit returns the maxPrefixCount of the last SetImport.
+func (r *Receiver) GetPrefixLimit() uint32 { return r.maxPrefixCount.Load() }
+
 // EnforcePrefixLimit closes session if the peer has already sent more prefixes than the last SetImport permits.
 func (r *Receiver) EnforcePrefixLimit(session *bgp.Session) {
 	exceedsLimit := false
