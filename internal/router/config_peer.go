@@ -42,6 +42,8 @@ type SessionConfig struct {
 	MD5Password string     `toml:"md5_password,omitempty"`
 	// RouteServer marks a transparent route server (RFC 7947).
 	RouteServer bool `toml:"route_server,omitempty"`
+	// RouteServerClient makes the router the peer's route server.
+	RouteServerClient bool `toml:"route_server_client,omitempty"`
 	// SkipRoleCheck turns off RFC 9234, for a peer whose view of the relationship differs from Role.
 	SkipRoleCheck bool `toml:"skip_role_check,omitempty"`
 	// GTSMHops enables GTSM (RFC 5082) for a peer at most this many hops away.
@@ -132,7 +134,22 @@ func (c *Config) validatePeers() error {
 		}
 		earlierPeers[key] = append(earlierPeers[key], peer)
 	}
+	c.shareClientAddresses()
 	return c.validateListenerSettings()
+}
+
+// shareClientAddresses gives the import policy of each route server client the addresses of all.
+func (c *Config) shareClientAddresses() {
+	addresses := policy.ClientAddresses{}
+	for index := range c.Peers {
+		if peer := &c.Peers[index]; peer.RouteServerClient {
+			peer.compiledPolicy.Import.ClientAddresses = addresses
+			speakerConfig := peer.getSpeakerConfig(c)
+			if address := speakerConfig.GetLiteralAddress(); address.IsValid() {
+				addresses[address] = append(addresses[address], peer.ASN)
+			}
+		}
+	}
 }
 
 // locateError marks err as being about the peer, which has index in Config.Peers.
@@ -187,6 +204,9 @@ func (p *PeerConfig) validate(router *Config) error {
 	if p.ASN == router.ASN {
 		p.Role = cmp.Or(p.Role, RoleInternal)
 	}
+	if p.RouteServerClient {
+		p.Role = cmp.Or(p.Role, RolePeer)
+	}
 	if p.BFD {
 		p.BFDInterval = cmp.Or(p.BFDInterval, config.Duration(300*time.Millisecond))
 		p.BFDMultiplier = cmp.Or(p.BFDMultiplier, 3)
@@ -216,6 +236,8 @@ func (p *PeerConfig) validate(router *Config) error {
 		return errors.New("md5_password exceeds 80 bytes")
 	case p.RouteReflectorClient && p.Role != RoleInternal:
 		return errors.New("route_reflector_client requires a peer in the router's own AS")
+	case p.RouteServerClient && (p.RouteServer || p.Role != RolePeer && p.Role != RoleCustomer):
+		return errors.New("route_server_client requires a peer in another AS with the role peer or customer, and excludes route_server")
 	case p.RouteServer && p.Role != RolePeer && p.Role != RoleProvider:
 		return errors.New("route_server requires the role peer or provider")
 	case p.AcceptBlackhole && p.Role != RoleInternal && p.ImportAllow == nil && p.ImportPrefixList == "":
@@ -246,6 +268,8 @@ func (s *SessionConfig) getLocalRole() bgp.Role {
 		return bgp.RoleNone
 	case s.RouteServer:
 		return bgp.RoleRouteServerClient
+	case s.RouteServerClient:
+		return bgp.RoleRouteServer
 	}
 	return map[string]bgp.Role{RoleCustomer: bgp.RoleProvider, RolePeer: bgp.RolePeer, RoleProvider: bgp.RoleCustomer}[s.Role]
 }
@@ -273,7 +297,7 @@ func (p *PeerConfig) parseFamilies() error {
 func (p *PeerConfig) compilePolicy(router *Config, neighbor policy.Neighbor, library *policy.Library) error {
 	neighbor.ASN = p.ASN
 	neighbor.Role = policyRoles[p.Role]
-	neighbor.SkipsRoleCheck = p.SkipRoleCheck
+	neighbor.SkipsRoleCheck, neighbor.IsRouteServerClient = p.SkipRoleCheck, p.RouteServerClient
 	neighbor.IsRouteServer, neighbor.IsReflectorClient = p.RouteServer, p.RouteReflectorClient
 	importFilter, importFilterErr := library.NewFilter("import", p.ImportPrefixList, p.ImportAllow, p.ImportDeny)
 	exportFilter, exportFilterErr := library.NewFilter("export", p.ExportPrefixList, p.ExportAllow, p.ExportDeny)

@@ -108,8 +108,11 @@ func (q *peerRouteQuery) addAdvertised(tx *rib.ReadTx, index rib.Index) {
 	r := q.peer.router
 	export := q.sender.GetExport()
 	prefix := tx.GetPrefix(index)
-	route := tx.GetBest(index)
+	route := q.sender.FindAdvertisedRoute(tx, index, &q.attributes)
 	q.addDefaultRoutes(prefix.Family)
+	if route.Source == nil { // Its withdrawal is queued.
+		return
+	}
 	tx.LoadAccepted(route.Path, &q.attributes)
 	q.attributes.IsUnsigned = route.State == model.RouteUnsigned
 	originState := roa.NotFound
@@ -119,6 +122,9 @@ func (q *peerRouteQuery) addAdvertised(tx *rib.ReadTx, index rib.Index) {
 	// Otherwise the route's withdrawal is queued.
 	if decision := export.Decide(export.Match(&q.attributes), prefix, originState); decision.Reason == policy.ReasonAccepted {
 		export.Apply(decision, &q.attributes, prefix.Family, &q.outgoing)
+		if q.sender.IsSentSigned(tx, index, route) {
+			q.outgoing.NeighborPrependCount = 0
+		}
 		q.addOutgoing(prefix, r.formatRouteState(tx.GetLabel(route)), route.IsBest)
 	}
 }
@@ -155,6 +161,9 @@ func (q *peerRouteQuery) addOutgoing(prefix bgp.Prefix, state string, isBest boo
 	asns := q.row.asns[:0]
 	for range q.outgoing.PCount {
 		asns = append(asns, q.peer.router.config.ASN)
+	}
+	for range q.outgoing.NeighborPrependCount {
+		asns = append(asns, q.attributes.NeighborASN)
 	}
 	q.row = peerRouteRow{
 		Attributes: q.outgoing.Attributes, prefix: prefix.Netip(), state: state, isBest: isBest,

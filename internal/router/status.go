@@ -101,7 +101,7 @@ func (p *peer) readStatus(tx *rib.ReadTx, retiredCount int, fresh bool) api.Peer
 	history := p.sessions.Load()
 	status := api.Peer{
 		Name: p.config.Name, Address: p.config.Address, ASN: p.config.ASN, Role: p.config.Role, State: "idle",
-		BGPsec: history.link.receivesBGPsec(), EstablishedCount: history.establishedCount,
+		BGPsec: history.link.receivesBGPsec(), EstablishedCount: history.establishedCount, RouteServerClient: p.config.RouteServerClient,
 		UpdatesReceived: p.receiver.GetUpdateCount(), PrefixesSent: history.sentCount, MaxPrefixes: p.receiver.GetPrefixLimit(),
 		Received: summarizeReceived(tx.GetCounts(p.receiver.Source()).States, retiredCount, fresh),
 	}

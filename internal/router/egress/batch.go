@@ -109,6 +109,7 @@ type batch struct {
 	signedRoutes []signedRoute
 	signatures   []p256.Signature
 	hints        []p256.Hint
+	batchAlternatives
 	packedRoutes
 	encoder
 }
@@ -173,10 +174,7 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 		key := runKey{path, state, prefix.Family, formatBGPsec}
 		isFromPeer := source == s.source
 		if member.Group != 0 {
-			key.format = formatPacked
-			if s.sendsPacked && s.mayLackTreeFormat(tx) && tx.HasLeaf(member.Group) {
-				key.format = formatUnsupportedTree
-			}
+			key.format = s.getPackedFormat(tx, member.Group)
 		} else if s.originSets != nil && isFirstSigner(tx, path, state) {
 			key.format = formatOrigin
 		}
@@ -195,8 +193,12 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 			}
 			continue
 		}
-		if source == nil || isFromPeer || !s.families[prefix.Family] || tx.IsUnforwarded(index) {
+		if source == nil || !s.families[prefix.Family] || tx.IsUnforwarded(index) {
 			b.addWithdrawal(index, prefix)
+			continue
+		}
+		if isFromPeer {
+			b.refuseRoute(tx, index, prefix)
 			continue
 		}
 		b.extendRun(key)
@@ -214,6 +216,13 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 			b.weighRoute(route, key.format)
 		}
 	}
+}
+
+func (s *Sender) getPackedFormat(tx *rib.ReadTx, stored rib.GroupID) routeFormat {
+	if s.sendsPacked && s.mayLackTreeFormat(tx) && tx.HasLeaf(stored) {
+		return formatUnsupportedTree
+	}
+	return formatPacked
 }
 
 // canBeSigned reports whether the routes of a run are path-valid, and whether the peer takes signed routes.
@@ -295,7 +304,7 @@ func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
 			if usesOriginState && routes.format == formatOrigin {
 				s.releaseOriginMember(route.index)
 			}
-			b.addWithdrawal(route.index, route.prefix)
+			b.refuseRoute(tx, route.index, route.prefix)
 			continue
 		}
 		position := firstGroup
@@ -398,12 +407,13 @@ func (b *batch) addAnnouncement(tx *rib.ReadTx, routePosition uint16, groupPosit
 	case target.format == formatPacked:
 		b.addPackedRoute(tx, route, uint16(groupPosition))
 	default:
-		b.addBGPsecRoute(tx, route, groupPosition)
+		b.addBGPsecRoute(tx, routePosition, groupPosition)
 	}
 }
 
-func (b *batch) addBGPsecRoute(tx *rib.ReadTx, route *selectedRoute, groupPosition int) {
+func (b *batch) addBGPsecRoute(tx *rib.ReadTx, routePosition uint16, groupPosition int) {
 	s := b.sender
+	route := &b.routes[routePosition]
 	target := &b.groups[groupPosition]
 	added := pool.ExtendSlice(&b.signedRoutes)
 	changedCount := int(route.changedCount)
@@ -423,5 +433,5 @@ func (b *batch) addBGPsecRoute(tx *rib.ReadTx, route *selectedRoute, groupPositi
 		b.hints = append(b.hints, make([]p256.Hint, added.changedCount)...)
 		copy(b.hints[int(added.hintOffset)+changedCount-int(route.changedCount):], s.pipeline.hints.getHints(route.index))
 	}
-	b.signatures = tx.AppendBestSignatures(b.signatures, route.index)
+	b.signatures = b.appendSignatures(tx, routePosition)
 }

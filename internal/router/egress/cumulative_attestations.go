@@ -20,7 +20,7 @@ func (b *batch) extendAttestations(tx *rib.ReadTx) {
 			continue
 		}
 		tx.LoadAccepted(tx.GetGroupPath(item.stored), &b.attributes)
-		if _, isUniform := b.export.CountPrepends(&b.attributes); isUniform {
+		if _, isUniform := b.export.GetUniformPCount(&b.attributes); isUniform {
 			members := tx.FindSelectedInGroup(item.stored, findSignedAtPeer)
 			b.getOwnAttestation(item.signer).Members.Merge(&members)
 		}

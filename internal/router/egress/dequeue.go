@@ -53,7 +53,7 @@ func (s *Sender) countSendable() int {
 
 // getRelevantWord returns at least the prefixes of one word that the peer has or may be sent.
 func (s *Sender) getRelevantWord(wordIndex int) uint64 {
-	if s.GetExport().PermitsHeader(&policy.Header{Flags: policy.FlagCustomersOnly}) {
+	if s.isClient || s.GetExport().PermitsHeader(&policy.Header{Flags: policy.FlagCustomersOnly}) {
 		return math.MaxUint64
 	}
 	return s.pipeline.unrestricted.GetWord(wordIndex) | s.queue.advertised.GetWord(wordIndex)
@@ -70,17 +70,19 @@ func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
 		change := &changes[position]
 		word := setWord{change.WordIndex, change.Mask}
 		switch {
-		case change.Kind.IsResign() && !s.SendsBGPsec() && !s.sendsPathKeys:
+		case (change.Kind.IsResign() || change.Kind == rib.ChangeAlternativeSignatures) && !s.SendsBGPsec() && !s.sendsPathKeys:
 			continue // A re-signing storm ends at the island's edge.
 		case change.Kind == rib.ChangeSignatures:
-			queue.addReceivedResigns(word)
+			queue.addReceivedResigns(setWord{word.index, word.mask &^ s.alternatives.GetWord(word.index)})
 			continue
 		case change.Kind == rib.ChangeFormat:
-			queue.addReceivedFormatChanges(word)
+			queue.addReceivedFormatChanges(setWord{word.index, word.mask &^ s.alternatives.GetWord(word.index)})
 			continue
 		case change.Kind == rib.ChangeAlternative:
-			word.mask &= s.external.getWord(word.index)
-		case change.Source == nil || change.Source == s.source || !export.PermitsHeader(&policy.Header{Flags: change.Flags}):
+			word.mask &= s.getAlternativeWord(word.index)
+		case change.Kind == rib.ChangeAlternativeSignatures:
+			word.mask &= s.alternatives.GetWord(word.index)
+		case change.Source == nil || !s.isClient && (change.Source == s.source || !export.PermitsHeader(&policy.Header{Flags: change.Flags})):
 			word.mask &= queue.advertised.GetWord(word.index)
 		}
 		queue.addChanges(selected, word)
@@ -132,6 +134,7 @@ func (s *Sender) dequeueBatch(tx *rib.ReadTx, selected lane) *batch {
 		return nil
 	}
 	b.copyRoutes(tx)
+	b.copyAlternatives(tx)
 	b.extendAttestations(tx)
 	s.writes = append(s.writes, b.write)
 	s.sentCount += uint64(b.write.routeCount)
@@ -151,6 +154,7 @@ func (b *batch) dequeueWord(tx *rib.ReadTx, selected lane, word setWord) {
 	s := b.sender
 	word.mask &^= b.postponeWord(tx, selected, word)
 	dequeued := s.queue.dequeue(word, s.getRelevantWord(word.index))
+	dequeued.changed |= s.alternatives.RemoveWord(word.index, word.mask)
 	dequeued.changed |= s.logReader.findUncopied(&s.pipeline.log, word.index, dequeued.mask&^dequeued.changed)
 	b.addPrefixes(tx, &dequeued)
 }

@@ -14,6 +14,7 @@ type encoder struct {
 	oversized     map[bgp.Prefix]bool
 	path          []byte
 	prependedPath []byte
+	neighborPath  []byte
 	pathKeys      []byte
 	packedEncoder packed.Encoder
 }
@@ -74,6 +75,10 @@ func (b *batch) encodeUnsigned(group *group, prefixes []bgp.Prefix) {
 	if len(group.Hops) > 0 {
 		b.path = bgpsec.AppendASPath(b.path[:0], group.Hops)
 		path = b.path
+	}
+	if count := group.outgoing.NeighborPrependCount; count > 0 {
+		b.neighborPath = bgp.AppendPrepended(b.neighborPath[:0], path, group.NeighborASN, int(count))
+		path = b.neighborPath
 	}
 	if pCount := group.outgoing.PCount; pCount > 0 {
 		b.prependedPath = bgp.AppendPrepended(b.prependedPath[:0], path, b.sender.pipeline.options.ASN, int(pCount))

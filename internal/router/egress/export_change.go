@@ -90,7 +90,7 @@ func (s *Sender) queueDiffering(limit rib.Index, findDiffering func(*rib.ReadTx,
 		s.changeQueues(func(tx *rib.ReadTx) {
 			for first := start; first < min(start+batchSize, limit); first += 64 {
 				word := setWord{int(first / 64), math.MaxUint64 >> (64 - min(limit-first, 64))}
-				s.queue.finishComparison(word, findDiffering(tx, word)|s.external.getWord(word.index))
+				s.queue.finishComparison(word, findDiffering(tx, word)|s.getAlternativeWord(word.index))
 			}
 		})
 	}

@@ -37,11 +37,11 @@ func (s *Sender) findExternalRoute(
 ) rib.PathID {
 	external := &s.external
 	isExpired := external.expired.Remove(index)
-	isSendable := func(source *rib.Source, path rib.PathID) bool {
-		return source != s.source && s.GetExport().PermitsHeader(new(tx.GetHeader(path)))
+	isSendable := func(route rib.Route) bool {
+		return route.Source != s.source && s.GetExport().PermitsHeader(new(tx.GetHeader(route.Path)))
 	}
 	if !isExpired && state == model.RouteValid && source.IsInternal() && s.queue.advertised.Contains(index) &&
-		!isSendable(source, path) {
+		!isSendable(rib.Route{Source: source, Path: path}) {
 		if route := tx.GetBestMatching(index, isSendable); route.State.IsUsable() {
 			if !external.old.Contains(index) {
 				external.recent.Add(index)

@@ -364,5 +364,6 @@ func (b *batch) isSetAtPeer(tx *rib.ReadTx, set *batchSet) bool {
 // perhaps with older signatures.
 func (s *Sender) findSignedAtPeer(word setWord) uint64 {
 	mask := s.queue.findUnchangedAtPeer(word) &^ s.sentUnsigned.GetWord(word.index) &^ s.external.getWord(word.index)
+	mask &^= s.alternatives.GetWord(word.index)
 	return mask &^ s.logReader.findUncopied(&s.pipeline.log, word.index, mask)
 }

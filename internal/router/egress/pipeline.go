@@ -55,8 +55,10 @@ type Pipeline struct {
 	// The table's lock guards the remaining fields.
 	// hintSenders are the senders that add hints to their re-signs.
 	senders, hintSenders []*Sender
-	hints                *hintStore
-	key                  *SigningKey
+	// hasClients means that one of senders is to a route server's client.
+	hasClients bool
+	hints      *hintStore
+	key        *SigningKey
 	// origins is what export policies read. It changes only in SwitchOrigins.
 	origins *view.Origins
 	// maxSetSize is that of SetMaxSetSize. originSets has one element for each export filter of a sender that uses it.
@@ -102,7 +104,7 @@ func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk boo
 		case change.Kind.IsResign():
 			p.postponement.lastResignTime = tx.Now()
 			continue
-		case change.Kind == rib.ChangeAlternative:
+		case change.Kind != rib.ChangeSelection:
 			continue
 		case change.Source != nil && change.Flags&policy.FlagCustomersOnly == 0:
 			p.unrestricted.AddWord(change.WordIndex, change.Mask)
@@ -199,12 +201,19 @@ func (p *Pipeline) ForgetKeys(_ *rib.Tx, ids []model.KeyID) {
 	}
 }
 
-// findPrefixes returns the prefixes whose selected route matches.
+// findPrefixes returns the prefixes whose selected route matches or, on a route server, any usable one.
 func (p *Pipeline) findPrefixes(scope rib.Scope, matches func(*rib.ReadTx, rib.Index, rib.Route) bool) *rib.Set {
 	found := &rib.Set{}
 	_ = p.options.Table.Scan(scope, func(tx *rib.ReadTx, index rib.Index) { // A closed table has no routes to find.
 		if route := tx.GetBest(index); route.IsBest && matches(tx, index, route) {
 			found.Add(index)
+		}
+		if p.hasClients && tx.MayHaveAlternative(index) {
+			for route := range tx.Routes(index) {
+				if !route.IsBest && route.State.IsUsable() && matches(tx, index, route) {
+					found.Add(index)
+				}
+			}
 		}
 	}, nil)
 	return found

@@ -80,5 +80,6 @@ func (s *Sender) findPostponed(tx *rib.ReadTx, word setWord) uint64 {
 	if len(s.pipeline.postponement.knownKeys) == 1 { // The only rollover is the one that has re-signed these.
 		word.mask &^= s.queue.resigned.GetWord(word.index)
 	}
+	word.mask &^= s.alternatives.GetWord(word.index)
 	return filterByPath(tx, word, func(path rib.PathID) bool { return tx.DependsOn(path, keys) })
 }

@@ -80,7 +80,7 @@ func (b *batch) addPlannedItems(set *batchSet, plan *resignPlan, ownHops []bgpse
 	for position := range plan.records {
 		record := &plan.records[position]
 		if len(ownHops) > 0 {
-			ownHops[0].PCount = b.export.GetPCount(int(record.prependCount))
+			ownHops[0].PCount = record.pCount
 		}
 		item := packedItem{
 			members: record.members, changedCount: int8(record.changedCount), previous: set.lastItem,

@@ -26,7 +26,7 @@ func (w *resignWord) countChangedHops(index rib.Index, lastCount int) int {
 
 // resignPlan holds the re-signs for some members of one stored set, without anything that depends on the peer.
 type resignPlan struct {
-	// export is the policy whose rules gave each prependCount.
+	// export is the policy whose rules gave each pCount.
 	export *policy.Export
 	// candidates are the prefixes for which the plan was built. words holds those that are in a record.
 	candidates []resignWord
@@ -44,9 +44,10 @@ type resignPlan struct {
 // plannedPath is what the records of a plan share if their routes have the same path.
 type plannedPath struct {
 	// After the transaction that built the plan, path serves only as a hash.
-	path                   rib.PathID
-	hopStart, prependCount uint16
-	hopCount               uint8
+	path     rib.PathID
+	hopStart uint16
+	// pCount is that of the router's hop.
+	hopCount, pCount uint8
 	// signer is the position of the first of those records.
 	signer uint8
 }
@@ -170,13 +171,13 @@ func (b *planBuilder) loadPath(tx *rib.ReadTx, path rib.PathID, loaded *plannedP
 	}
 	plan := &b.plan
 	tx.LoadAccepted(path, &b.attributes)
-	prependCount, isUniform := plan.export.CountPrepends(&b.attributes)
+	pCount, isUniform := plan.export.GetUniformPCount(&b.attributes)
 	if !isUniform {
 		b.skippedPaths = append(b.skippedPaths, path)
 		return false
 	}
 	*loaded = plannedPath{
-		path: path, hopStart: uint16(len(plan.hops)), hopCount: uint8(len(b.attributes.Hops)), prependCount: uint16(prependCount),
+		path: path, hopStart: uint16(len(plan.hops)), hopCount: uint8(len(b.attributes.Hops)), pCount: pCount,
 		signer: uint8(len(plan.records)),
 	}
 	plan.hops = append(plan.hops, b.attributes.Hops...)

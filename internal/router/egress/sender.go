@@ -23,6 +23,8 @@ type Sender struct {
 	// source holds the peer's own routes, which it is not sent.
 	source  *rib.Source
 	peerASN uint32
+	// isClient means that the router is the peer's route server.
+	isClient bool
 	// families are those that the session negotiated, and bgpsec those in which the peer takes signed routes.
 	families, bgpsec                                  familySet
 	sendsCompact, sendsHints, sendsPacked, sendsTrees bool
@@ -39,6 +41,8 @@ type Sender struct {
 	// sentUnsigned holds the advertised routes that the peer could take signed but did not get so.
 	// unconvertible is the subset that is packed, which the peer does not take.
 	sentUnsigned, unconvertible rib.Set
+	// alternatives holds the prefixes for which a client was last sent another route than the selected one.
+	alternatives rib.Set
 	// originSets is nil unless the routes that the router signs first are packed.
 	originSets *originSets
 	logReader  logReader
@@ -93,7 +97,9 @@ func (p *Pipeline) AddSender(tx *rib.Tx, session *bgp.Session, source *rib.Sourc
 	}
 	s.sendsPacked = s.SendsBGPsec() && session.Features.Has(bgp.FeaturePacked) && session.Encoding.ExtendedMessages
 	s.sendsTrees = s.sendsPacked && session.Features.Has(bgp.FeatureBatchSignatures)
+	s.isClient = export.IsRouteServerClient
 	p.senders = append(p.senders, s)
+	p.updateHasClients(tx)
 	s.selectOriginSets(export)
 	p.shareSignatures(s.peerASN)
 	return s
@@ -104,6 +110,7 @@ func (p *Pipeline) RemoveSender(tx *rib.Tx, sender *Sender) {
 	isRemoved := func(other *Sender) bool { return other == sender }
 	p.senders = slices.DeleteFunc(p.senders, isRemoved)
 	p.hintSenders = slices.DeleteFunc(p.hintSenders, isRemoved)
+	p.updateHasClients(tx)
 	p.dropUnusedOriginSets()
 	tx.FreeSet(sender.queue.advertised)
 	tx.FreeSet(sender.queue.unwritten)

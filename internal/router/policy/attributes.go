@@ -46,6 +46,8 @@ const (
 	FlagFromNonClient
 	// FlagBlackhole marks a route that discards its traffic. Its NextHop is zero.
 	FlagBlackhole
+	// FlagFromRouteServerClient marks a route that other clients get unchanged (RFC 7947).
+	FlagFromRouteServerClient
 
 	flagsInternal = FlagFromClient | FlagFromNonClient
 )

@@ -24,8 +24,10 @@ type Export struct {
 type Outgoing struct {
 	bgp.Attributes
 	NextHop netip.Addr
-	// PCount is the number of copies of its ASN that the router adds to the path: 0 over iBGP.
+	// PCount is the number of copies of its ASN that the router adds to the path: 0 over iBGP, and between a route server's clients.
 	PCount uint8
+	// NeighborPrependCount is the number of further copies of the path's first ASN, if the route is sent unsigned.
+	NeighborPrependCount uint8
 }
 
 // Equal reports whether other gives the same result for every route.
@@ -59,12 +61,17 @@ func (e *Export) Describe(reason Reason) string { return e.settings.Chain.descri
 
 // PermitsHeader applies the export class, the well-known communities and the rules of route
 // reflection. No policy can export a route that it refuses.
-func (e *Export) PermitsHeader(header *Header) bool { return header.Flags&e.forbiddenFlags == 0 }
+func (e *Export) PermitsHeader(header *Header) bool {
+	if e.isTransparent(header) { // NO_EXPORT is meant for the clients (RFC 7947 section 2.2.4).
+		return header.Flags&FlagNoAdvertise == 0
+	}
+	return header.Flags&e.forbiddenFlags == 0
+}
 
 // Match runs the checks and conditions that do not depend on the prefix.
 func (e *Export) Match(route *Attributes) Match {
 	switch {
-	case !e.PermitsHeader(&route.Header):
+	case !e.PermitsHeader(&route.Header), e.isTransparent(&route.Header) && !e.permitsTransparent(route):
 		return Match{Reason: ReasonExportClass}
 	case e.Role != RoleInternal && route.ContainsASN(e.ASN):
 		return Match{Reason: ReasonASPathLoop}
@@ -102,15 +109,20 @@ func (e *Export) Decide(match Match, prefix bgp.Prefix, originState roa.State) D
 // route unless communities are edited; the memory of out.ClusterList is reused.
 func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, out *Outgoing) {
 	header, transitive := route.Header, route.Transitive
-	prependCount := 0
-	if e.Role != RoleInternal {
+	prependCount, neighborPrependCount := 0, uint8(0)
+	isTransparent := e.isTransparent(&header)
+	if isTransparent {
+		transitive, neighborPrependCount = e.applyControlCommunities(transitive)
+	} else if e.Role != RoleInternal {
 		header.Flags &^= FlagMED
 	}
 	if route.Flags&FlagLocal != 0 {
 		prependCount = int(route.PathLength)
 	}
 	nextHop := e.nextHops[family]
-	if e.isReflected(route) {
+	if isTransparent && route.Flags&FlagBlackhole == 0 {
+		nextHop = route.NextHop.GetAddress()
+	} else if e.isReflected(route) {
 		nextHop = e.getUnchangedNextHop(route, family)
 	}
 	for rule := range e.settings.Chain.selectRules(decision.rules) {
@@ -144,7 +156,7 @@ func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, 
 		e.addInternalAttributes(route, header.LocalPref, out)
 		return
 	}
-	out.PCount = e.GetPCount(prependCount)
+	out.PCount, out.NeighborPrependCount = e.getPCount(route, prependCount), neighborPrependCount
 	if out.OnlyToCustomer == 0 && e.Role != RoleProvider && !e.IsRouteServer && !e.SkipsRoleCheck {
 		out.OnlyToCustomer = e.LocalASN
 	}

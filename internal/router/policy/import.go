@@ -91,7 +91,7 @@ func (i *Import) checkPath(received *Attributes) Reason {
 		return ReasonFirstASN
 	case received.OnlyToCustomer == 0, i.SkipsRoleCheck, i.IsRouteServer:
 		return ReasonAccepted
-	case i.Role == RoleCustomer, i.Role == RolePeer && received.OnlyToCustomer != i.ASN:
+	case i.Role == RoleCustomer, i.IsRouteServerClient, i.Role == RolePeer && received.OnlyToCustomer != i.ASN:
 		return ReasonRouteLeak
 	}
 	return ReasonAccepted
@@ -115,6 +115,8 @@ func (i *Import) checkNextHop(nextHop NextHop) Reason {
 		return ReasonAccepted
 	case address == session.LocalAddress, slices.Contains(session.OwnAddresses, address):
 		return ReasonOwnNextHop
+	case i.isForeignNextHop(address):
+		return ReasonForeignNextHop
 	case address.Is4() && nextHop.Address[12] == 0:
 		return ReasonInvalidNextHop
 	case address.IsGlobalUnicast(), address.IsLinkLocalUnicast(), address.IsLoopback() && session.RemoteAddress.IsLoopback():
@@ -175,6 +177,10 @@ func (i *Import) Apply(decision Decision, received, accepted *Attributes) {
 		// An iBGP peer with accept_blackhole could not tell that this route is not authorised.
 		accepted.Transitive = communityBlackhole.removeFrom(accepted.Transitive)
 	}
+	if decision.isBlackhole && i.IsRouteServerClient { // The other clients discard the traffic.
+		decision.isBlackhole = false
+		accepted.Transitive = communityNoExport.addTo(accepted.Transitive)
+	}
 	for rule := range i.settings.Chain.selectRules(decision.rules) {
 		rule.apply(&accepted.Header, &accepted.Transitive)
 		if address := rule.nextHop.address; address.IsValid() && address.Is4() == (accepted.NextHop.Family == bgp.IPv4) {
@@ -207,12 +213,15 @@ func (i *Import) classifyExternal(route *Attributes) {
 	if i.SkipsRoleCheck {
 		route.OnlyToCustomer = 0
 	}
+	if i.IsRouteServerClient {
+		route.Flags |= FlagFromRouteServerClient
+	}
 	if i.Role == RoleCustomer {
 		return
 	}
 	route.Flags |= FlagCustomersOnly
 	route.Transitive = i.CustomerCommunity.removeFrom(route.Transitive)
-	if i.Role != RoleImported && !i.SkipsRoleCheck {
+	if i.Role != RoleImported && !i.SkipsRoleCheck && !i.IsRouteServerClient {
 		route.OnlyToCustomer = cmp.Or(route.OnlyToCustomer, i.ASN)
 	}
 }

@@ -49,6 +49,8 @@ type Neighbor struct {
 	Role                Role
 	IsRouteServer       bool
 	IsReflectorClient   bool
+	// IsRouteServerClient means that the router is the peer's route server. Role then applies only towards the router's other peers.
+	IsRouteServerClient bool
 	// SkipsRoleCheck turns off RFC 9234 on an eBGP session. The export class still applies.
 	SkipsRoleCheck bool
 	// CustomerCommunity marks the routes of customers within the AS. It may be empty.
@@ -64,6 +66,8 @@ type ImportSettings struct {
 	AcceptBlackhole      bool
 	// IsMultihop permits next hops that are not on the link shared with an eBGP peer.
 	IsMultihop bool
+	// ClientAddresses is set for a route server's client.
+	ClientAddresses ClientAddresses
 }
 
 // ExportSettings holds the settings for advertised routes.

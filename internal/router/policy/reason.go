@@ -20,8 +20,9 @@ const (
 	ReasonExportClass
 	ReasonDefaultOriginated
 	ReasonClusterLoop
+	ReasonForeignNextHop
 
-	reasonFirstRule Reason = 16
+	reasonFirstRule Reason = 24
 	// ReasonCount is above every Reason.
 	ReasonCount = int(reasonFirstRule) + maxRuleCount
 )
@@ -36,6 +37,7 @@ var reasonTexts = [reasonFirstRule]string{
 	ReasonRouteLeak:         "route leak: the OTC attribute contradicts the peer's role",
 	ReasonInvalidNextHop:    "the next hop is not a unicast host address",
 	ReasonOwnNextHop:        "the next hop is an address of this router",
+	ReasonForeignNextHop:    "the next hop is the address of a route server client in another AS",
 	ReasonInvalidPrefix:     "the prefix is multicast, broadcast, loopback or link-local",
 	ReasonUnsigned:          "the path is unsigned and require_bgpsec is set",
 	ReasonPrefixFilter:      "the peer's prefix filter does not permit the prefix",

@@ -55,10 +55,13 @@ const (
 	ChangeSelection ChangeKind = iota
 	// ChangeSignatures means that the selected routes have new signatures and are otherwise the same.
 	ChangeSignatures
-	// ChangeAlternative means that a path-valid iBGP route stays selected, and that another route changed.
+	// ChangeAlternative means that the selected route stays, and that another may have changed. Unless SetReportsAlternatives
+	// is on, it is published only while a path-valid iBGP route is selected.
 	ChangeAlternative
 	// ChangeFormat is ChangeSignatures for routes that have another signature format or prefix set.
 	ChangeFormat
+	// ChangeAlternativeSignatures is the re-sign of a usable route that is not selected. It needs SetReportsAlternatives.
+	ChangeAlternativeSignatures
 )
 
 // IsResign reports whether the routes are the same but for their signatures.

@@ -278,6 +278,9 @@ func (t *Tx) moveRoutes(routes []movedRoute, remaining *packed.Bitmap) {
 		move.paths.lastIndex = route.index
 		if move.state == model.RouteValid {
 			r.indexes = append(r.indexes, route.index)
+			if !route.isSelected && move.hasNewKeys {
+				t.publishAlternative(route.index, ChangeAlternativeSignatures)
+			}
 		}
 		if !route.isSelected || !move.hasNewKeys {
 			continue

@@ -114,7 +114,9 @@ func (t *Tx) replaceRoutes(source *Source, index Index, previous, next routePair
 	}
 	if isResign && next.usable.isSelected() {
 		t.publishResign(index, previous.usable, next.usable)
-	} else if !isResign && next.usable != previous.usable {
+	} else if isResign {
+		t.publishAlternative(index, ChangeAlternativeSignatures)
+	} else if next.usable != previous.usable {
 		t.recheckNextHop(index, previous.usable, next.usable)
 		t.selectAfterChange(source, index, previousBest, next.usable)
 	}

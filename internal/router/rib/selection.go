@@ -24,6 +24,8 @@ func (t *Tx) SetPreferSignedAfterLength(isEnabled bool) { t.prefersSignedAfterLe
 func (t *Tx) Reselect(index Index) {
 	if best, previous := t.selectBest(t.getCandidates(index)), t.getSelected(index); best != previous {
 		t.setBest(index, best, previous)
+	} else if t.MayHaveAlternative(index) {
+		t.publishAlternative(index, ChangeAlternative)
 	}
 }
 
@@ -47,13 +49,15 @@ func (t *Tx) selectAfterChange(source *Source, index Index, previous, replacemen
 		t.setBest(index, best, previous)
 	} else if best.getState() == model.RouteValid && t.sources[best.source].isInternal {
 		t.addBestChange(index, nil, 0, ChangeAlternative)
+	} else {
+		t.publishAlternative(index, ChangeAlternative)
 	}
 }
 
 // GetBestMatching returns the route to a prefix that would be selected from those that match.
-func (t *ReadTx) GetBestMatching(index Index, matches func(*Source, PathID) bool) Route {
+func (t *ReadTx) GetBestMatching(index Index, matches func(Route) bool) Route {
 	matching := append(make([]candidate, 0, 16), t.getCandidates(index)...)
-	matching = slices.DeleteFunc(matching, func(stored candidate) bool { return !matches(t.sources[stored.source], t.getPath(stored)) })
+	matching = slices.DeleteFunc(matching, func(stored candidate) bool { return !matches(t.describeRoute(stored)) })
 	return t.describeRoute(t.selectBest(matching))
 }
 

@@ -69,6 +69,7 @@ type Tx struct {
 	isBulk, isClosed bool
 
 	hasChangedRoutes, hasResigned, hasReleased bool
+	reportsAlternatives                        bool
 
 	// emptyIndexes holds the prefixes that have lost their last route.
 	emptyIndexes        Set

@@ -184,6 +184,8 @@ func (t *Tx) replaceSignatures(source *Source, index Index, stored candidate, ro
 	t.ReleasePath(previousPath)
 	if stored.isSelected() {
 		t.addBestChange(index, source, 0, ChangeSignatures)
+	} else {
+		t.publishAlternative(index, ChangeAlternativeSignatures)
 	}
 }
 
