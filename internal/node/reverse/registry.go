@@ -1,9 +1,12 @@
 package reverse
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -13,6 +16,8 @@ import (
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 )
+
+const maxResponseBytes = 1 << 20
 
 // ErrNotConnected is the error of a request to a router that has no connection.
 var ErrNotConnected = errors.New("the router has not connected to this CA: check that it runs, and that its setting ca lists this CA")
@@ -207,14 +212,25 @@ func (r *Registry) waitForConnection(ctx context.Context, name string) (*clientC
 	}
 }
 
-// sendRequest exchanges nothing with a router whose certificate has been revoked or has expired since the handshake.
+// sendRequest reads the whole response. It exchanges nothing with a router whose certificate has been revoked
+// or has expired since the handshake.
 func (r *Registry) sendRequest(connection *clientConnection, request *http.Request) (*http.Response, error) {
 	if err := r.options.Credentials.CheckRevocation(connection.state); err != nil {
 		return nil, err
 	}
 	plain := request.Clone(request.Context())
 	plain.URL.Scheme = "http"
-	return connection.client.RoundTrip(plain)
+	response, err := connection.client.RoundTrip(plain)
+	if err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseBytes))
+	_ = response.Body.Close()
+	if err := cmp.Or(err, r.options.Credentials.CheckRevocation(connection.state)); err != nil {
+		return nil, err
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
 }
 
 // NewTransport returns a transport to one router, whatever the host of a URL. Requests must be idempotent,

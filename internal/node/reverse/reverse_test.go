@@ -198,7 +198,7 @@ func TestRenewalReplacesTheConnectionAndRevocationEndsIt(t *testing.T) {
 	require.NoError(t, issuer.RevokeLeaves(identity.RoleRouter, "router"))
 	issueFiles(identity.RoleCA) // Its ca.pem has the revocation.
 	authority.waitForAnswer(t, "router", "")
-	router.waitForOutage(t, "revoked")
+	router.waitForOutage(t, "bad certificate")
 	_, err := authority.callRouter(t.Context(), "router")
 	require.ErrorIs(t, err, ErrNotConnected)
 }
