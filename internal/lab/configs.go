@@ -79,7 +79,7 @@ func (p *plan) buildCAConfig(node *inventory.Node, common daemon.Common) *ca.Con
 	settings.SilenceTimeout = p.inventory.HoldTime + p.inventory.RestartTime
 	settings.ROAFile = referToLabFile(getNetworkFile(node.ASN, roaFileName))
 	for _, signer := range p.targets[targetKey{node, inventory.KindActivation}] {
-		settings.Routers = append(settings.Routers, ca.RouterConfig{Name: signer.name, Address: signer.address})
+		settings.Routers = append(settings.Routers, ca.RouterConfig{Name: signer.name, Address: signer.address, DialsCA: signer.address == ""})
 	}
 	return settings
 }
@@ -100,6 +100,7 @@ func (p *plan) buildRouterConfig(node *inventory.Node, common daemon.Common) *ro
 		ViewWait:      m.HoldTime,
 		Transitions:   router.TransitionsConfig{File: config.Path(path.Base(node.TransitionLog)), SampleOneIn: uint32(m.SampleOneIn)},
 		Peers:         p.peers[node],
+		CAs:           p.listAddresses(node, inventory.KindActivation),
 	}
 	// The lab compresses the cycle, but not the time that a starved process needs to send a KEEPALIVE.
 	settings.AllowLongTimers = node.Signing && m.Cycle.Duration() < model.MinCappedCycle

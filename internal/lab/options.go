@@ -52,7 +52,9 @@ type InitOptions struct {
 	// RouteReflectors replaces the full iBGP mesh of each network with two reflectors.
 	RouteReflectors bool
 	// StandbyCAs gives each network that has a CA a second one.
-	StandbyCAs  bool
+	StandbyCAs bool
+	// DialCAs makes each signing router connect to its CAs.
+	DialCAs     bool
 	SampleOneIn uint32
 
 	Hosts []string
@@ -67,6 +69,8 @@ type InitOptions struct {
 
 func (o *InitOptions) validateSettings() error {
 	switch {
+	case o.DialCAs && o.Lightweight:
+		return config.InputErrorf("lightweight routers cannot dial their CAs")
 	case o.Cycle < minCycle:
 		return config.InputErrorf("--cycle %s is below the minimum of %s", o.Cycle, minCycle)
 	case o.HoldTime != 0 && (o.HoldTime < 3*time.Second || o.HoldTime > time.Hour):

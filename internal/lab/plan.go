@@ -211,7 +211,13 @@ func (p *plan) addNetwork(host string, network topology.Network, routers []topol
 				p.connectNodes(node, destination, inventory.KindRTR)
 			}
 			for _, authority := range authorities {
-				p.connectNodes(authority, node, inventory.KindActivation)
+				if p.options.DialCAs {
+					p.connectNodes(node, authority, inventory.KindActivation)
+					key := targetKey{authority, inventory.KindActivation}
+					p.targets[key] = append(p.targets[key], target{name: node.Name})
+				} else {
+					p.connectNodes(authority, node, inventory.KindActivation)
+				}
 			}
 		}
 	}

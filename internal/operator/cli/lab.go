@@ -87,6 +87,7 @@ func newLabInitCommand() *cobra.Command {
 	flags.BoolVar(&issueROAs, "roas", false, "issue ROAs (default: up to 100 routers and 20,000 prefixes)")
 	flags.BoolVar(&options.Direct, "direct", false, "leave BGP links without proxies, for benchmarks; rules out faults on them")
 	flags.BoolVar(&options.RouteReflectors, "route-reflectors", false, "give each network two route reflectors instead of a full iBGP mesh")
+	flags.BoolVar(&options.DialCAs, "dial-cas", false, "make signing routers connect to their CAs, as joined routers do")
 	flags.BoolVar(&options.StandbyCAs, "standby-cas", false, "give each member a standby CA")
 	flags.DurationVar(&options.HoldTime, "hold-time", 0, "BGP hold time (default: from the cycle and the size of the lab)")
 	flags.DurationVar(&options.KeyLifetime, "key-lifetime", 0, "age at which a router key is overdue (default 720h)")
