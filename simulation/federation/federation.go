@@ -28,6 +28,8 @@ const (
 	// certificateAge is the time between 'lab init' and the start, so that a clock can be behind and still accept certificates.
 	certificateAge = 3 * 24 * time.Hour
 	startInterval  = 2 * time.Second
+	// minLocalLatency applies within a site if the scenario has a RoundTrip.
+	minLocalLatency = 50 * time.Microsecond
 	// convergenceCycleCount allows for several queued rollovers that each wait for a gate's timeout.
 	convergenceCycleCount = 20
 )
@@ -55,6 +57,10 @@ func Run(world *virtual.World, s scenario.Scenario, directory string, log io.Wri
 	f := &federation{
 		scenario: s, world: world, operator: world.NewMachine("operator", "", ""), directory: directory, nodes: map[string]*node{},
 		log: log, startedAt: time.Now(), model: newModel(s.Cycle.Duration()), cycle: s.Cycle.Duration(),
+	}
+	if s.RoundTrip > 0 {
+		world.MinLatency, world.MaxLatency, world.SiteLatency = minLocalLatency, 2*minLocalLatency, s.RoundTrip.Duration()/2
+		f.operator.Site = fmt.Sprint(s.Topology.Routers[0].ASN)
 	}
 	<-f.operator.Start(func(context.Context) { err = f.runScenario() }).Exited
 	f.result.VirtualDuration, f.result.RevokedKeyCount = time.Since(f.startedAt), len(f.model.revocations)

@@ -55,6 +55,9 @@ func (f *federation) addNode(description *inventory.Node) error {
 		}
 	}
 	n.machine = f.world.NewMachine(n.ID, n.dataDirectory, n.keyDirectory)
+	if n.machine.Site = fmt.Sprint(n.ASN); n.ASN == identity.FederationASN {
+		n.machine.Site = n.ID
+	}
 	f.nodes[n.ID] = n
 	for _, address := range []string{n.APIAddress, n.ProtocolAddress} {
 		f.world.Routes[address] = virtual.Route{Machine: n.machine, Address: address}

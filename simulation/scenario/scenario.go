@@ -135,6 +135,8 @@ type Scenario struct {
 	// LabFlags go to 'lab init'.
 	LabFlags         []string `json:"lab_flags"`
 	HasStandbyAnchor bool     `json:"standby_anchor,omitempty"`
+	// RoundTrip, if set, separates the sites: each member, and each of the federation's nodes. The operator is at the first router's.
+	RoundTrip config.Duration `json:"round_trip,omitzero"`
 	// MinDuration is how long the federation runs even if all steps have ended.
 	MinDuration config.Duration `json:"min_duration,omitzero"`
 	// PauseWhenIdle pauses every node from a cycle after a step until half a cycle before the next, which saves CPU.

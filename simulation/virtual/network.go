@@ -85,7 +85,11 @@ func listByDescriptor(connections map[uintptr]*connection) (sorted []*connection
 // getLatency returns the one-way delay between two machines, which is constant and symmetric.
 func getLatency(a, b *Machine) time.Duration {
 	checksum := crc32.ChecksumIEEE([]byte(min(a.Name, b.Name) + max(a.Name, b.Name)))
-	return a.world.MinLatency + time.Duration(checksum)%(a.world.MaxLatency-a.world.MinLatency)
+	latency := a.world.MinLatency + time.Duration(checksum)%(a.world.MaxLatency-a.world.MinLatency)
+	if a.Site != b.Site {
+		latency += a.world.SiteLatency
+	}
+	return latency
 }
 
 // Dial implements host.Host.

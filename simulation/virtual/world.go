@@ -29,8 +29,8 @@ type World struct {
 	// Routes maps each address that processes dial to its destination.
 	// An address without a route leads to the process that listens on it.
 	Routes map[string]Route
-	// MinLatency and MaxLatency bound the one-way delay between two machines.
-	MinLatency, MaxLatency time.Duration
+	// MinLatency and MaxLatency bound the one-way delay between two machines of one site. SiteLatency is added between two sites.
+	MinLatency, MaxLatency, SiteLatency time.Duration
 
 	startedAt      time.Time
 	listeners      map[string]*listener
@@ -67,6 +67,7 @@ type Machine struct {
 	// BootName and the number of boots form the boot ID.
 	BootName string
 	Name     string
+	Site     string
 	// WallClockOffset is added to the wall clock of the machine's processes. It may change at any time.
 	WallClockOffset time.Duration
 	// Log is the standard error of the machine's processes.
