@@ -30,9 +30,9 @@ install_completion() {
 }
 
 install_unit() {
-	local role=$1 capabilities=$2 writable_paths=${3:-}
+	local role=$1 capabilities=$2 writable_paths=${3:-} devices=${4:-PrivateDevices=yes}
 	sed -e "s/@ROLE@/$role/g" -e "s/@CAPABILITIES@/$capabilities/" -e "s,@WRITABLE_PATHS@,$writable_paths," \
-		packaging/pathseal.service.in >"$root/usr/lib/systemd/system/pathseal-$role.service"
+		-e "s,@DEVICES@,$devices," packaging/pathseal.service.in >"$root/usr/lib/systemd/system/pathseal-$role.service"
 }
 
 mkdir -p "$root"/{DEBIAN,usr/bin,usr/lib/systemd/system,usr/share/doc/pathseal}
@@ -40,7 +40,7 @@ install_completion bash bash-completion/completions/pathseal
 install_completion zsh zsh/vendor-completions/_pathseal
 install_completion fish fish/vendor_completions.d/pathseal.fish
 install_unit router 'CAP_NET_BIND_SERVICE CAP_NET_ADMIN'
-install_unit ca CAP_NET_BIND_SERVICE /etc/pathseal
+install_unit ca CAP_NET_BIND_SERVICE /etc/pathseal 'DevicePolicy=closed\nDeviceAllow=/dev/tpmrm0 rw'
 for role in cache repo; do
 	install_unit "$role" CAP_NET_BIND_SERVICE
 done

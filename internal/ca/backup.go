@@ -11,6 +11,7 @@ import (
 
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/keystore"
 )
 
 const backupVersion = 1
@@ -33,7 +34,7 @@ func EncodeBackup(settings *Config) ([]byte, error) {
 		return nil, err
 	}
 	content := backup{Version: backupVersion, Certificate: EncodePEM(PEMCertificate, issuer.Certificate.Raw), Members: map[string][]byte{}}
-	content.Key, err = encodeKeyPEM(issuer.Key)
+	content.Key, err = keystore.EncodeKey(issuer.Key)
 	if directory := settings.MembersDirectory.String(); directory != "" {
 		err = errors.Join(err, content.addMemberFiles(directory))
 	}
@@ -91,8 +92,8 @@ func (b *backup) checkExistingKey(settings *Config) error {
 	if err != nil {
 		return err
 	}
-	key, err := loadKey(settings.KeyFile.String())
-	if errors.Is(err, fs.ErrNotExist) || err == nil && key.PublicKey.Equal(certificate.PublicKey) {
+	key, err := LoadKey(settings.KeyFile.String())
+	if errors.Is(err, fs.ErrNotExist) || err == nil && CheckCertifiedKey(certificate, key) == nil {
 		return nil
 	}
 	existing, err := LoadIssuer(settings.KeyFile.String(), settings.CertificateFile.String(), settings.ASN)

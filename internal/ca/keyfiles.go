@@ -1,8 +1,8 @@
 package ca
 
 import (
+	"crypto"
 	"crypto/rand"
-	"crypto/rsa"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -13,6 +13,8 @@ import (
 
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/keystore"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -43,7 +45,6 @@ const (
 	// MaxPEMBytes is the size limit of a key, request or certificate file.
 	MaxPEMBytes = 2 * rpki.MaxObjectSize
 
-	pemPrivateKey  = "PRIVATE KEY"
 	PEMCertificate = "CERTIFICATE"
 	PEMRequest     = "CERTIFICATE REQUEST"
 )
@@ -51,7 +52,7 @@ const (
 // CreateMemberRequest returns a PEM certificate request for a member CA, to be sent to the trust
 // anchor. It creates keyFile unless it exists.
 func CreateMemberRequest(keyFile string, asn uint32) ([]byte, error) {
-	key, err := loadKey(keyFile)
+	key, err := LoadKey(keyFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		key, err = CreateKeyFile(keyFile)
 	}
@@ -76,7 +77,7 @@ func FormatRequestName(asn uint32) string { return fmt.Sprintf("AS%d", asn) }
 // InstallCertificate checks that certificatePEM certifies the key in keyFile and writes it to
 // certificateFile. A running CA uses it after a reload.
 func InstallCertificate(keyFile, certificateFile string, certificatePEM []byte) error {
-	key, err := loadKey(keyFile)
+	key, err := LoadKey(keyFile)
 	if err != nil {
 		return err
 	}
@@ -90,13 +91,20 @@ func InstallCertificate(keyFile, certificateFile string, certificatePEM []byte) 
 	return WriteCertificate(certificateFile, certificate)
 }
 
-// CreateKeyFile generates a CA key, and fails if path exists.
-func CreateKeyFile(path string) (*rsa.PrivateKey, error) {
-	key, err := rpki.GenerateKey()
+// CreateKeyFile generates a CA key, and fails if path exists. If the TLS authority beside path has a key store,
+// the key is made there and the file holds a reference to it.
+func CreateKeyFile(path string) (crypto.Signer, error) {
+	keyStore := ""
+	if authority, err := identity.LoadAuthority(filepath.Dir(path)); err == nil {
+		keyStore = authority.GetKeyStore()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	key, err := keystore.GenerateKey(keyStore, keystore.RSA2048)
 	if err != nil {
 		return nil, err
 	}
-	text, err := encodeKeyPEM(key)
+	text, err := keystore.EncodeKey(key)
 	if err != nil {
 		return nil, err
 	}
@@ -104,11 +112,6 @@ func CreateKeyFile(path string) (*rsa.PrivateKey, error) {
 		return nil, err
 	}
 	return key, durable.CreateFile(path, text, 0o600)
-}
-
-func encodeKeyPEM(key *rsa.PrivateKey) ([]byte, error) {
-	der, err := x509.MarshalPKCS8PrivateKey(key)
-	return EncodePEM(pemPrivateKey, der), err
 }
 
 // WriteCertificate replaces the file at path.
@@ -129,16 +132,8 @@ func DecodePEM(blockType string, text []byte) ([]byte, error) {
 	return nil, fmt.Errorf("expected a PEM block of type %q", blockType)
 }
 
-func parseKeyPEM(text []byte) (*rsa.PrivateKey, error) {
-	der, err := DecodePEM(pemPrivateKey, text)
-	if err != nil {
-		return nil, err
-	}
-	key, err := x509.ParsePKCS8PrivateKey(der)
-	if rsaKey, isRSA := key.(*rsa.PrivateKey); isRSA || err != nil {
-		return rsaKey, err
-	}
-	return nil, fmt.Errorf("key has type %T, expected RSA", key)
+func parseKeyPEM(text []byte) (crypto.Signer, error) {
+	return keystore.DecodeKey(text, keystore.RSA2048)
 }
 
 // ParseCertificatePEM accepts only a CA certificate.
@@ -155,23 +150,23 @@ func ParseCertificatePEM(text []byte) (*rpki.Certificate, error) {
 }
 
 // LoadPEMFile returns the result of parse for the file at path.
-func LoadPEMFile[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
+func LoadPEMFile[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
 	text, err := config.ReadText(path, MaxPEMBytes)
 	if err != nil {
-		return nil, err
+		return value, err
 	}
-	value, err := parse(text)
-	if err != nil {
-		return nil, config.NewFileError(path, err)
+	if value, err = parse(text); err != nil {
+		return value, config.NewFileError(path, err)
 	}
 	return value, nil
 }
 
-func loadKey(path string) (*rsa.PrivateKey, error) { return LoadPEMFile(path, parseKeyPEM) }
+// LoadKey reads a CA key or a reference to one.
+func LoadKey(path string) (crypto.Signer, error) { return LoadPEMFile(path, parseKeyPEM) }
 
 // CheckCertifiedKey returns an error unless certificate is for key.
-func CheckCertifiedKey(certificate *rpki.Certificate, key *rsa.PrivateKey) error {
-	if !key.PublicKey.Equal(certificate.PublicKey) {
+func CheckCertifiedKey(certificate *rpki.Certificate, key crypto.Signer) error {
+	if !certificate.GetCAKey().Equal(key.Public()) {
 		return fmt.Errorf("the certificate is for another key, with SKI %x", certificate.SKI)
 	}
 	return nil
@@ -187,7 +182,7 @@ func checkCertificateOwner(certificate *rpki.Certificate, asn uint32) error {
 
 // LoadIssuer reads the key and certificate of member asn, or of the trust anchor for 0.
 func LoadIssuer(keyFile, certificateFile string, asn uint32) (*rpki.Issuer, error) {
-	key, err := loadKey(keyFile)
+	key, err := LoadKey(keyFile)
 	if err != nil {
 		return nil, err
 	}
@@ -219,7 +214,7 @@ func FormatCertificateName(certificate *rpki.Certificate) string {
 }
 
 // NewIssuer derives the URI at which certificate is published.
-func NewIssuer(key *rsa.PrivateKey, certificate *rpki.Certificate) *rpki.Issuer {
+func NewIssuer(key crypto.Signer, certificate *rpki.Certificate) *rpki.Issuer {
 	host := ExtractRepositoryHost(certificate)
 	uri := publication.FormatPointURI(host, 0) + FormatCertificateName(certificate)
 	if GetMemberASN(certificate) == 0 && certificate.GetKeyLabel() == "" {

@@ -2,12 +2,9 @@ package ca
 
 import (
 	"context"
-	"crypto/hkdf"
-	"crypto/rsa"
-	"crypto/sha256"
+	"crypto"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/durable"
-	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/keystore"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -27,32 +24,6 @@ const (
 	alarmCAKeyUnavailable = "ca_key_unavailable"
 	alarmCAKeyNotSaved    = "ca_key_not_saved"
 )
-
-// DeriveKey returns the CA key with the given key label, from a secret of the TLS authority beside
-// keyFile. A standby CA and a restored backup therefore have every later key, and none is ever
-// transferred. With expected nil it uses the current secret.
-func DeriveKey(keyFile, label string, expected *rsa.PublicKey) (*rsa.PrivateKey, error) {
-	directory := filepath.Dir(keyFile)
-	authority, err := identity.LoadAuthority(directory)
-	if err != nil {
-		return nil, fmt.Errorf("derive a CA key: %w", err)
-	}
-	secrets, err := authority.ListDerivationSecrets()
-	if err != nil {
-		return nil, err
-	}
-	for _, secret := range secrets {
-		seed, err := hkdf.Expand(sha256.New, secret, "RPKI CA key "+label, sha256.Size)
-		if err != nil {
-			return nil, err
-		}
-		if key, err := rpki.DeriveKey(seed); err != nil || expected == nil || expected.Equal(key.Public()) {
-			return key, err
-		}
-	}
-	return nil, fmt.Errorf("the CA key was not derived from %s: copy that file from the CA that replaced the key",
-		filepath.Join(directory, identity.AuthorityFileName))
-}
 
 // keyRing selects the CA's issuers from what the repository knows about its keys. It keeps no
 // durable state of its own, so any process of the CA can continue a key rollover.
@@ -68,7 +39,7 @@ type keyRing struct {
 	// stored is the content of key_file and of certificatePath, which is certificate_file as of the last reload.
 	stored          *rpki.Issuer
 	certificatePath string
-	keys            map[model.SKI]*rsa.PrivateKey
+	keys            map[model.SKI]crypto.Signer
 	state           keyState
 	// writer replaces key_file and certificate_file.
 	writer durable.TimeoutWriter
@@ -101,7 +72,7 @@ func (s keyState) newMachine(settings *Config) *succession.Machine {
 
 func newKeyRing(settings *Config, stored *rpki.Issuer) *keyRing {
 	return &keyRing{
-		settings: settings, stored: stored, certificatePath: settings.CertificateFile.String(), keys: map[model.SKI]*rsa.PrivateKey{},
+		settings: settings, stored: stored, certificatePath: settings.CertificateFile.String(), keys: map[model.SKI]crypto.Signer{},
 	}
 }
 
@@ -252,7 +223,7 @@ func (n *Node) GetCertifiedIssuer() (*rpki.Issuer, error) {
 }
 
 // addKey avoids a derivation, during which publications would wait.
-func (r *keyRing) addKey(ski model.SKI, key *rsa.PrivateKey) {
+func (r *keyRing) addKey(ski model.SKI, key crypto.Signer) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.keys[ski] = key
@@ -284,7 +255,7 @@ func (r *keyRing) saveIssuer() (err error) {
 		}
 		r.stored = issuer
 	}
-	if key, err := loadKey(r.settings.KeyFile.String()); err != nil || key.Equal(issuer.Key) {
+	if key, err := LoadKey(r.settings.KeyFile.String()); err != nil || CheckCertifiedKey(issuer.Certificate, key) == nil {
 		return err
 	}
 	// The operator may have installed the files of a new enrolment for the next start.
@@ -292,7 +263,7 @@ func (r *keyRing) saveIssuer() (err error) {
 	if err != nil || certificate.SKI != issuer.Certificate.SKI {
 		return err
 	}
-	text, err := encodeKeyPEM(issuer.Key)
+	text, err := keystore.EncodeKey(issuer.Key)
 	if err != nil {
 		return err
 	}

@@ -187,7 +187,7 @@ func (n *Node) RunTasks(ctx context.Context, recoverOwner publisher.RecoverFunc,
 		return err
 	}
 	runPublisher := func(ctx context.Context) error { return n.Publisher.Run(ctx, n.Lease.WaitForLease, recoverAndConfirm) }
-	tasks = append(tasks, n.followLedger, n.holdFederationLog, n.watchExpiry)
+	tasks = append(tasks, n.followLedger, n.holdFederationLog, n.watchExpiry, n.watchKeyStore)
 	return n.Daemon.Run(ctx, append(tasks, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations, runPublisher)...)
 }
 

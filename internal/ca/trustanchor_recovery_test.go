@@ -142,7 +142,7 @@ func (f *fixture) openFederation(directory string) *enrolment.Federation {
 func (f *fixture) admitMember(federation *enrolment.Federation, asn uint32) enrolment.Exchange {
 	directory := f.t.TempDir()
 	exchange := enrolment.Exchange{ASN: asn, RequestPath: directory + "/request", ResponsePath: directory + "/response"}
-	require.NoError(f.t, enrolment.WriteRequest(directory, exchange.RequestPath, asn))
+	require.NoError(f.t, enrolment.WriteRequest(directory, exchange.RequestPath, asn, ""))
 	require.NoError(f.t, federation.CertifyMember(f.t.Context(), exchange, enrolment.ResourceChange{MayReplace: true}))
 	return exchange
 }

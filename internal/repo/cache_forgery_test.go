@@ -104,7 +104,7 @@ func TestFederationCacheCannotInventACAKeyRollover(t *testing.T) {
 	forger := &rpki.Issuer{Key: key, Certificate: testutil.Must(rpki.IssueTrustAnchor(key, template)), CertificateURI: member.CertificateURI}
 	forged := record
 	forged.Version, forged.Succession.Previous = math.MaxUint64, forger.Certificate.Raw
-	forged.Succession.Endorsement = testutil.Must(forger.IssueCACertificate(&next.Key.PublicKey, template)).Raw
+	forged.Succession.Endorsement = testutil.Must(forger.IssueCACertificate(next.Key.Public(), template)).Raw
 	testutil.Must(rpki.Succession(forged.Succession).Verify())
 
 	cache, point := c.newCacheClient(), api.ArchivedPoint{ASN: firstASN}

@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"crypto"
 	"crypto/rand"
 	"crypto/rsa"
 	"maps"
@@ -52,8 +53,8 @@ func newTestAnchor() testCA {
 	return testCA{&rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: publication.FormatTrustAnchorURI(testHost)}}
 }
 
-func (c testCA) certifyMember(asn uint32, key *rsa.PrivateKey) testCA {
-	certificate := testutil.Must(c.IssueCACertificate(&key.PublicKey, newCATemplate(asn, rpki.NewResources([]uint32{asn}, nil))))
+func (c testCA) certifyMember(asn uint32, key crypto.Signer) testCA {
+	certificate := testutil.Must(c.IssueCACertificate(key.Public(), newCATemplate(asn, rpki.NewResources([]uint32{asn}, nil))))
 	return testCA{&rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: c.formatURI(rand.Text() + rpki.CertificateExtension)}}
 }
 

@@ -3,7 +3,6 @@ package repo
 import (
 	"crypto"
 	"crypto/rand"
-	"crypto/rsa"
 	"fmt"
 	"testing"
 
@@ -15,7 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
-func createLeaseRequest(key *rsa.PrivateKey, token uint64) api.LeaseRequest {
+func createLeaseRequest(key crypto.Signer, token uint64) api.LeaseRequest {
 	request := api.LeaseRequest{Token: token, Holder: fmt.Sprint("holder", token)}
 	request.Proof = testutil.Must(crypto.SignMessage(key, rand.Reader, request.EncodeProofInput(), crypto.SHA256))
 	return request

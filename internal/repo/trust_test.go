@@ -137,7 +137,7 @@ func TestLedgerSeesWhatLeavesAPointWhoseCAKeyWasReplaced(t *testing.T) {
 			s.state = s.applyCommand(&command{Epoch: s.Position.Epoch,
 				Trust: testutil.Must(s.buildTrustCommand(nil, []api.Succession{record.Succession}))})
 		} else {
-			next.Certificate = testutil.Must(anchor.IssueCACertificate(&next.Key.PublicKey, next.Certificate.GetCATemplate()))
+			next.Certificate = testutil.Must(anchor.IssueCACertificate(next.Key.Public(), next.Certificate.GetCATemplate()))
 			objects := anchor.issueCertificates(s.getPublisher(0).Objects, []*rpki.Certificate{next.Certificate}, member.Certificate)
 			require.NoError(t, s.publishObjects(0, objects, time.Now()))
 		}

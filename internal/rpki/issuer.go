@@ -4,7 +4,6 @@ import (
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/rand"
-	"crypto/rsa"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
@@ -30,7 +29,8 @@ func (v Validity) checkBounds() error {
 
 // Issuer signs objects as one CA. It keeps no state and is safe for concurrent use.
 type Issuer struct {
-	Key         *rsa.PrivateKey
+	// Key is an RSA key.
+	Key         crypto.Signer
 	Certificate *Certificate
 	// CertificateURI is the rsync URI at which Certificate is published.
 	CertificateURI string
@@ -73,12 +73,12 @@ func (i *Issuer) GetManifestName() string {
 func (i *Issuer) GetCRLName() string { return FormatFileName(i.Certificate.SKI, CRLExtension) }
 
 // IssueTrustAnchor returns a self-signed CA certificate for key.
-func IssueTrustAnchor(key *rsa.PrivateKey, template CATemplate) (*Certificate, error) {
-	return (&Issuer{Key: key}).IssueCACertificate(&key.PublicKey, template)
+func IssueTrustAnchor(key crypto.Signer, template CATemplate) (*Certificate, error) {
+	return (&Issuer{Key: key}).IssueCACertificate(key.Public(), template)
 }
 
-// IssueCACertificate certifies publicKey as a subordinate CA.
-func (i *Issuer) IssueCACertificate(publicKey *rsa.PublicKey, template CATemplate) (*Certificate, error) {
+// IssueCACertificate certifies publicKey, an RSA key, as a subordinate CA.
+func (i *Issuer) IssueCACertificate(publicKey crypto.PublicKey, template CATemplate) (*Certificate, error) {
 	fields, err := newCertificateFields(publicKey, template.SerialNumber, template.Validity)
 	if err != nil {
 		return nil, err

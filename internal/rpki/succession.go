@@ -2,6 +2,7 @@ package rpki
 
 import (
 	"bytes"
+	"crypto"
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/sha256"
@@ -107,8 +108,8 @@ type Succession struct {
 }
 
 // IssueSuccession names key as the successor of the issuer's key. template must have its key label.
-func (i *Issuer) IssueSuccession(key *rsa.PrivateKey, template CATemplate) (Succession, error) {
-	endorsement, endorsementErr := i.IssueCACertificate(&key.PublicKey, template)
+func (i *Issuer) IssueSuccession(key crypto.Signer, template CATemplate) (Succession, error) {
+	endorsement, endorsementErr := i.IssueCACertificate(key.Public(), template)
 	next, nextErr := IssueTrustAnchor(key, template)
 	if err := errors.Join(endorsementErr, nextErr); err != nil {
 		return Succession{}, err

@@ -139,7 +139,7 @@ func TestMemberCannotAffectAnotherMember(t *testing.T) {
 		RouterTemplate{Validity: makeValidity(day), ASN: 64501})).Raw
 	member.files["copied.roa"] = sibling.files["a.roa"]
 	for name, target := range map[string]*testCA{"loop.cer": member, "sibling.cer": sibling} {
-		member.files[name] = testutil.Must(member.IssueCACertificate(&target.Key.PublicKey, CATemplate{
+		member.files[name] = testutil.Must(member.IssueCACertificate(target.Key.Public(), CATemplate{
 			Validity: makeValidity(day), Resources: member.Certificate.Resources, RepositoryURI: target.Certificate.RepositoryURI,
 		})).Raw
 	}

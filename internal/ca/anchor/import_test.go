@@ -88,7 +88,7 @@ func TestReleasedCertificateChangesOnlyTheListThatItsCommandSet(t *testing.T) {
 	issueAt := func(issuedAt time.Time, serial *big.Int, prefix string, asns ...uint32) *rpki.Certificate {
 		template := f.createTemplate(originsASN, rpki.NewResources(asns, []netip.Prefix{netip.MustParsePrefix(prefix)}))
 		template.Validity, template.SerialNumber = publisher.ComputeValidity(issuedAt, memberLifetime), serial
-		return testutil.Must(f.anchor.IssueCACertificate(&f.member.Key.PublicKey, template))
+		return testutil.Must(f.anchor.IssueCACertificate(f.member.Key.Public(), template))
 	}
 	now := time.Now()
 	published := issueAt(now.Add(-2*time.Hour), nil, secondPrefix, originsASN)

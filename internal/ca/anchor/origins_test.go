@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"crypto"
 	"crypto/rand"
 	"crypto/rsa"
 	"fmt"
@@ -57,13 +58,13 @@ func (f *originsFixture) createTemplate(asn uint32, resources rpki.Resources) rp
 		RepositoryURI: publication.FormatPointURI(originsHost, asn), NotificationURI: "https://" + originsHost + "/n.xml"}
 }
 
-func (f *originsFixture) certifyMember(key *rsa.PrivateKey, prefixTexts ...string) {
+func (f *originsFixture) certifyMember(key crypto.Signer, prefixTexts ...string) {
 	var prefixes []netip.Prefix
 	for _, text := range prefixTexts {
 		prefixes = append(prefixes, netip.MustParsePrefix(text))
 	}
 	template := f.createTemplate(originsASN, rpki.NewResources([]uint32{originsASN}, prefixes))
-	certificate := testutil.Must(f.anchor.IssueCACertificate(&key.PublicKey, template))
+	certificate := testutil.Must(f.anchor.IssueCACertificate(key.Public(), template))
 	f.member = &rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: f.anchor.Certificate.RepositoryURI + "member.cer"}
 	request := releasedCertificate{Certificate: certificate}.convertToRequest().Request
 	request.Certification.PrefixesAge, request.Certification.ASNsAge = 0, 0
@@ -88,7 +89,7 @@ func (f *originsFixture) publishROA(prefixTexts ...string) {
 		prefixes = append(prefixes, rpki.ROAPrefix{Prefix: netip.MustParsePrefix(text)})
 	}
 	number := big.NewInt(f.now.UnixMilli())
-	template := rpki.ObjectTemplate{Key: f.anchor.Key, Validity: publisher.ComputeValidity(f.now, 7*originsDay)}
+	template := rpki.ObjectTemplate{Key: f.anchor.Key.(*rsa.PrivateKey), Validity: publisher.ComputeValidity(f.now, 7*originsDay)}
 	files := map[string][]byte{f.member.GetCRLName(): testutil.Must(f.member.IssueCRL(number, template.Validity, nil))}
 	if len(prefixes) > 0 {
 		files["a.roa"] = testutil.Must(f.member.IssueROA("a.roa", originsASN, prefixes, template))

@@ -5,6 +5,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/keystore"
 )
 
 const (
@@ -38,20 +40,54 @@ type Authority struct {
 	issued        []issuedCertificate
 	// previousSecrets holds the derivation secrets of the root keys that key has replaced.
 	previousSecrets [][]byte
+	// keyStore is the URI of the store in which the network's new keys are made, or empty.
+	keyStore string
+	// secret is the derivation secret of a key that is in a store, and otherwise nil.
+	secret []byte
 }
 
-// NewRoot creates a federation root.
-func NewRoot() (*Authority, error) { return newNamedRoot(rootName) }
+// NewRoot creates a federation root with a key in memory.
+func NewRoot() (*Authority, error) { return NewAuthority(FederationASN, "") }
 
-func newNamedRoot(commonName string) (*Authority, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+// NewMember creates the key of a member's authority in memory.
+func NewMember(asn uint32) (*Authority, error) {
+	if asn == FederationASN {
+		return nil, errors.New("a member's ASN must not be 0")
+	}
+	return NewAuthority(asn, "")
+}
+
+// NewAuthority creates the root or a member's authority, with a key in the store at the URI keyStore unless that is empty.
+// A member's can issue leaves after CreateRequest, the root's SignMember, and InstallCertificate.
+func NewAuthority(asn uint32, keyStore string) (*Authority, error) {
+	if asn == FederationASN {
+		return newNamedRoot(rootName, keyStore)
+	}
+	return generateAuthority(asn, keyStore)
+}
+
+func generateAuthority(asn uint32, keyStore string) (*Authority, error) {
+	key, err := keystore.GenerateKey(keyStore, keystore.P256)
+	if err != nil {
+		return nil, err
+	}
+	authority := &Authority{asn: asn, key: key, keyStore: keyStore}
+	if keyStore != "" {
+		authority.secret = make([]byte, sha256.Size)
+		_, err = rand.Read(authority.secret)
+	}
+	return authority, err
+}
+
+func newNamedRoot(commonName, keyStore string) (*Authority, error) {
+	root, err := generateAuthority(FederationASN, keyStore)
 	if err != nil {
 		return nil, err
 	}
 	template := newAuthorityTemplate(commonName, rootLifetime)
 	template.MaxPathLen = 1
-	root := &Authority{key: key, certificate: template}
-	root.rootPEM, err = root.signCertificate(template, key.Public())
+	root.certificate = template
+	root.rootPEM, err = root.signCertificate(template, root.key.Public())
 	if err != nil {
 		return nil, err
 	}
@@ -59,15 +95,17 @@ func newNamedRoot(commonName string) (*Authority, error) {
 	return root, err
 }
 
-// NewMember creates the key of a member's authority. It can issue leaves after
-// CreateRequest, the root's SignMember, and InstallCertificate.
-func NewMember(asn uint32) (*Authority, error) {
-	if asn == FederationASN {
-		return nil, errors.New("a member's ASN must not be 0")
-	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	return &Authority{asn: asn, key: key}, err
-}
+// GetKeyStore returns the URI of the store in which the network's new keys are made, or "".
+func (a *Authority) GetKeyStore() string { return a.keyStore }
+
+// SetKeyStore moves no key. It affects the next replacement of the CA's key or of the root.
+func (a *Authority) SetKeyStore(uri string) { a.keyStore = uri }
+
+// GetKeyLocation returns the URI of the store that has the authority's own key, or "".
+func (a *Authority) GetKeyLocation() string { return keystore.GetStoreURI(a.key) }
+
+// ProbeKey returns an error if the authority's key is in a store that cannot sign now.
+func (a *Authority) ProbeKey() error { return keystore.ProbeKey(a.key) }
 
 // ASN returns the authority's network, or FederationASN for the root.
 func (a *Authority) ASN() uint32 { return a.asn }
@@ -225,7 +263,7 @@ func GenerateLeafKey() (publicKey crypto.PublicKey, keyPEM []byte, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	keyPEM, err = encodeKey(key)
+	keyPEM, err = keystore.EncodeKey(key)
 	return key.Public(), keyPEM, err
 }
 

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
@@ -8,9 +9,10 @@ import (
 
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/keystore"
 )
 
-// AuthorityFileName is the file that Authority.Save writes. It holds a private key.
+// AuthorityFileName is the file that Authority.Save writes. It holds a private key, or a reference to one and a secret.
 const AuthorityFileName = "tls-authority.json"
 
 const (
@@ -28,17 +30,20 @@ type authorityFile struct {
 	Issued      []issuedCertificate `json:"issued,omitempty"`
 	// PreviousSecrets is set once the root has been replaced.
 	PreviousSecrets [][]byte `json:"previous_secrets,omitempty"`
+	KeyStore        string   `json:"key_store,omitempty"`
+	// Secret is set if Key is a reference.
+	Secret []byte `json:"secret,omitempty"`
 }
 
 // Save writes the authority to AuthorityFileName in directory, mode 0600.
 func (a *Authority) Save(directory string) error {
-	keyPEM, err := encodeKey(a.key)
+	keyPEM, err := keystore.EncodeKey(a.key)
 	if err != nil {
 		return err
 	}
 	file := authorityFile{
 		Version: authorityFileVersion, ASN: a.asn, Key: string(keyPEM), Root: string(a.rootPEM), CRL: string(a.revocationPEM),
-		Issued: a.issued, PreviousSecrets: a.previousSecrets,
+		Issued: a.issued, PreviousSecrets: a.previousSecrets, KeyStore: a.keyStore, Secret: a.secret,
 	}
 	if a.certificate != nil {
 		file.Certificate = string(encodePEM(certificateBlock, a.certificate.Raw))
@@ -76,10 +81,13 @@ func parseAuthority(text []byte) (authority *Authority, err error) {
 		return nil, fmt.Errorf("unsupported format version %d: expected %d", file.Version, authorityFileVersion)
 	}
 	authority = &Authority{asn: file.ASN, rootPEM: []byte(file.Root), revocationPEM: []byte(file.CRL), issued: file.Issued,
-		previousSecrets: file.PreviousSecrets}
-	authority.key, err = parseFirstBlock([]byte(file.Key), keyBlock, parseKey)
+		previousSecrets: file.PreviousSecrets, keyStore: file.KeyStore, secret: file.Secret}
+	authority.key, err = keystore.DecodeKey([]byte(file.Key), keystore.P256)
 	if err != nil {
 		return nil, err
+	}
+	if authority.GetKeyLocation() != "" && len(file.Secret) != sha256.Size {
+		return nil, fmt.Errorf("secret has %d bytes, expected %d beside a key reference", len(file.Secret), sha256.Size)
 	}
 	if file.Certificate != "" {
 		authority.certificate, err = parseFirstBlock([]byte(file.Certificate), certificateBlock, x509.ParseCertificate)

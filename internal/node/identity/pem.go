@@ -1,11 +1,9 @@
 package identity
 
 import (
-	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -20,7 +18,6 @@ const (
 	certificateBlock = "CERTIFICATE"
 	requestBlock     = "CERTIFICATE REQUEST"
 	revocationBlock  = "X509 CRL"
-	keyBlock         = "PRIVATE KEY"
 
 	memberAuthorityBlock  = "PATHSEAL MEMBER AUTHORITY"
 	memberRevocationBlock = "PATHSEAL MEMBER CRL"
@@ -55,19 +52,6 @@ func parseFirstBlock[T any](text []byte, blockType string, parse func([]byte) (T
 		return first, fmt.Errorf("no PEM block of type %q", blockType)
 	}
 	return values[0], nil
-}
-
-func encodeKey(key crypto.Signer) ([]byte, error) {
-	der, err := x509.MarshalPKCS8PrivateKey(key)
-	return encodePEM(keyBlock, der), err
-}
-
-func parseKey(der []byte) (*ecdsa.PrivateKey, error) {
-	key, err := x509.ParsePKCS8PrivateKey(der)
-	if err != nil {
-		return nil, err
-	}
-	return requireP256(key)
 }
 
 func requireP256(key any) (*ecdsa.PrivateKey, error) {

@@ -132,7 +132,7 @@ func (a *Authority) ReplaceRoot() error {
 	if err != nil {
 		return err
 	}
-	next, err := newNamedRoot(fmt.Sprintf("%s %d", rootName, len(secrets)+1))
+	next, err := newNamedRoot(fmt.Sprintf("%s %d", rootName, len(secrets)+1), a.keyStore)
 	if err != nil {
 		return err
 	}
@@ -141,7 +141,7 @@ func (a *Authority) ReplaceRoot() error {
 	if err != nil {
 		return err
 	}
-	a.key = next.key
+	a.key, a.secret = next.key, next.secret
 	a.certificate = next.certificate
 	a.previousSecrets = secrets
 	a.rootPEM = slices.Concat(next.rootPEM, a.rootPEM, encodePEM(certificateBlock, succession))
@@ -205,7 +205,7 @@ func (a *Authority) ContainsRetiredRoot(text []byte) bool {
 func (a *Authority) ListDerivationSecrets() ([][]byte, error) {
 	key, isInMemory := a.key.(*ecdsa.PrivateKey)
 	if !isInMemory {
-		return nil, errors.New("the TLS authority's key is not in memory, so no secret can be derived from it")
+		return append([][]byte{a.secret}, a.previousSecrets...), nil
 	}
 	scalar, err := key.Bytes()
 	if err != nil {

@@ -19,7 +19,7 @@ import (
 func newCACommand() *cobra.Command {
 	return newGroupCommand("ca", "Run and maintain a certificate authority", newRunCommand(runCA), newEnrolRouterCommand(),
 		newDecommissionRouterCommand(), newBackupKeyCommand(), newBackupCommand(), newRestoreCommand(), newCARolloverCommand(),
-		newCAStatusCommand(), newCATakeoverCommand(), newCAApplyConfigCommand())
+		newCAStatusCommand(), newCATakeoverCommand(), newCAApplyConfigCommand(), newKeyStoreCommand())
 }
 
 // runCA starts no trust anchor that would ignore what the `federation` commands write.

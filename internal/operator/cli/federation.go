@@ -56,12 +56,13 @@ func newFederationCommand() *cobra.Command {
 
 func newFederationInitCommand() *cobra.Command {
 	var addresses []string
+	var keyStore string
 	command := &cobra.Command{
 		Use: "init DIR --repository HOST[:PORT],...", Short: "Create the trust anchor and the TLS root", Args: cobra.ExactArgs(1),
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		directory := arguments[0]
-		if err := enrolment.CreateFederation(directory, addresses); err != nil {
+		if err := enrolment.CreateFederation(directory, addresses, keyStore); err != nil {
 			return err
 		}
 		if enrolment.HasIPOrPort(addresses[0]) {
@@ -73,6 +74,7 @@ func newFederationInitCommand() *cobra.Command {
 	}
 	command.Flags().StringSliceVar(&addresses, "repository", nil,
 		"public `HOST[:PORT]` of the repository; certificates name the first one permanently")
+	addKeyStoreFlag(command, &keyStore)
 	requireFlags(command, "repository")
 	return command
 }

@@ -12,18 +12,19 @@ import (
 
 func newMemberCommand() *cobra.Command {
 	var asn uint32
-	var requestPath string
+	var requestPath, keyStore string
 	request := &cobra.Command{
 		Use:   "request DIR --asn ASN --output FILE",
 		Short: "Create the member's keys if needed, and a request for the federation", Args: cobra.ExactArgs(1),
 	}
 	request.RunE = func(command *cobra.Command, arguments []string) error {
-		if err := enrolment.WriteRequest(arguments[0], requestPath, asn); err != nil {
+		if err := enrolment.WriteRequest(arguments[0], requestPath, asn, keyStore); err != nil {
 			return err
 		}
 		return printWrittenFiles(command, requestPath)
 	}
 	addASNFlag(request, &asn)
+	addKeyStoreFlag(request, &keyStore)
 	addOutputFlag(request, &requestPath, "request `FILE` to send to the federation")
 
 	install := &cobra.Command{Use: "install DIR RESPONSE_FILE", Short: "Install the federation's response", Args: cobra.ExactArgs(2)}

@@ -86,7 +86,7 @@ func TestRestoredFederationKeepsTheOldTLSRootForAMemberThatItsBackupLacks(t *tes
 	federation := enrolMember(t)
 	const authorityPath = "federation/" + identity.AuthorityFileName
 	backup := testutil.Must(os.ReadFile(authorityPath))
-	require.NoError(t, WriteRequest("later", "later.json", 64501))
+	require.NoError(t, WriteRequest("later", "later.json", 64501, ""))
 	require.NoError(t, certifyMember(t, federation, 64501, "later.json", "later-response.json"))
 	require.NoError(t, os.WriteFile(authorityPath, backup, 0o600))
 

@@ -15,7 +15,7 @@ import (
 
 func TestOutdatedAuthorityIssuesNothingUnderARetiredRoot(t *testing.T) {
 	federation := enrolMember(t)
-	require.NoError(t, WriteRequest("later", "later.json", 64501))
+	require.NoError(t, WriteRequest("later", "later.json", 64501, ""))
 	current := testutil.Must(identity.LoadAuthority("federation"))
 	require.NoError(t, current.ReplaceRoot())
 	require.NoError(t, current.RetirePreviousRoot())

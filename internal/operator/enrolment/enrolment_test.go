@@ -35,7 +35,7 @@ func certifyMember(t *testing.T, federation *Federation, asn uint32, requestPath
 func enrolMember(t *testing.T) *Federation {
 	t.Chdir(t.TempDir())
 	require.NoError(t,
-		errors.Join(CreateFederation("federation", []string{"127.0.0.1:8443"}), WriteRequest("member", "request.json", 64500)))
+		errors.Join(CreateFederation("federation", []string{"127.0.0.1:8443"}, ""), WriteRequest("member", "request.json", 64500, "")))
 	federation, err := OpenFederation(t.Context(), "federation")
 	require.NoError(t, err)
 	require.NoError(t,
@@ -57,14 +57,14 @@ func readTree(t *testing.T, directory string) map[string]string {
 
 func TestBadInputChangesNoFile(t *testing.T) {
 	federation := enrolMember(t)
-	require.NoError(t, WriteRequest("other", "other.json", 64500))
+	require.NoError(t, WriteRequest("other", "other.json", 64500, ""))
 	expected := readTree(t, ".")
 	for name, err := range map[string]error{
-		"second init":            CreateFederation("federation", []string{"127.0.0.1:8443"}),
-		"address with bad port":  CreateFederation("new", []string{"repo.example:https"}),
-		"address with a path":    CreateFederation("new", []string{"repo.example/rrdp"}),
-		"request in federation":  WriteRequest("federation", "new.json", 64500),
-		"request replaces a key": WriteRequest("member", "member/rpki-key.pem", 64500),
+		"second init":            CreateFederation("federation", []string{"127.0.0.1:8443"}, ""),
+		"address with bad port":  CreateFederation("new", []string{"repo.example:https"}, ""),
+		"address with a path":    CreateFederation("new", []string{"repo.example/rrdp"}, ""),
+		"request in federation":  WriteRequest("federation", "new.json", 64500, ""),
+		"request replaces a key": WriteRequest("member", "member/rpki-key.pem", 64500, ""),
 		"mistyped ASN":           certifyMember(t, federation, 64501, "request.json", "new.json"),
 		"response as request":    certifyMember(t, federation, 64500, "response.json", "new.json"),
 		"missing directory":      certifyMember(t, federation, 64500, "request.json", "none/new.json"),

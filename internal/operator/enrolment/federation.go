@@ -18,16 +18,15 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // CreateFederation creates the trust anchor and the TLS root in directory.
 // repositoryAddresses are the host or host:port at which validators reach the repository.
-func CreateFederation(directory string, repositoryAddresses []string) error {
-	if _, err := os.Stat(filepath.Join(directory, identity.AuthorityFileName)); err == nil {
-		return config.InputErrorf("%s already holds an authority", directory)
-	}
+// keyStore is the URI of the store for both keys, or empty for files.
+func CreateFederation(directory string, repositoryAddresses []string, keyStore string) error {
 	var urls []string
 	for _, address := range repositoryAddresses {
 		address = normalizeRepositoryAddress(address)
@@ -36,16 +35,29 @@ func CreateFederation(directory string, repositoryAddresses []string) error {
 		}
 		urls = append(urls, "https://"+address)
 	}
-	root, err := identity.NewRoot()
+	lock, err := tlsauthority.WaitForLock(context.Background(), durable.LockDirectory, directory)
+	if err != nil {
+		return config.NewFileError(directory, err)
+	}
+	defer func() { _ = lock.Close() }()
+	if _, err := os.Stat(filepath.Join(directory, identity.AuthorityFileName)); err == nil {
+		return config.InputErrorf("%s already holds an authority", directory)
+	}
+	root, err := identity.NewAuthority(identity.FederationASN, keyStore)
 	if err != nil {
 		return err
 	}
-	trustAnchor, err := anchor.CreateTrustAnchor(directory, urls)
+	var trustAnchor *anchor.TrustAnchor
+	if err = root.Save(directory); err == nil { // It names the key store of the trust anchor.
+		trustAnchor, err = anchor.CreateTrustAnchor(directory, urls)
+	}
 	if err == nil {
 		err = tlsauthority.Save(directory, root)
 	}
-	if err != nil && trustAnchor != nil { // This call has created the keys, which would make its repetition fail.
+	if err != nil { // The keys that this call has created would make its repetition fail.
 		_ = os.Remove(filepath.Join(directory, identity.AuthorityFileName))
+	}
+	if err != nil && trustAnchor != nil {
 		err = errors.Join(err, os.Remove(filepath.Join(directory, ca.KeyFileName)))
 	}
 	return err

@@ -36,9 +36,9 @@ func TestInterruptedCommandChangesNoFile(t *testing.T) {
 func TestFailedInitCanBeRepeated(t *testing.T) {
 	directory, addresses := t.TempDir(), []string{"rpki.example.net"}
 	require.NoError(t, os.Mkdir(tlsauthority.GetTrustFile(directory), 0o700)) // It fails the last write.
-	require.Error(t, CreateFederation(directory, addresses))
+	require.Error(t, CreateFederation(directory, addresses, ""))
 	require.NoError(t, os.Remove(tlsauthority.GetTrustFile(directory)))
-	require.NoError(t, CreateFederation(directory, addresses))
+	require.NoError(t, CreateFederation(directory, addresses, ""))
 }
 
 func TestFailedIssueCanBeRepeated(t *testing.T) {
@@ -51,7 +51,7 @@ func TestFailedIssueCanBeRepeated(t *testing.T) {
 
 func TestCertificationIsRepeatedOnlyForTheSameKeysAndResources(t *testing.T) {
 	federation := enrolMember(t)
-	require.NoError(t, WriteRequest("other", "other.json", 64500))
+	require.NoError(t, WriteRequest("other", "other.json", 64500, ""))
 	request := testutil.Must(readDocument("request.json", requestType, 64500))
 	other := testutil.Must(readDocument("other.json", requestType, 64500))
 	request.TLS, other.TLS = other.TLS, request.TLS

@@ -13,7 +13,7 @@ import (
 
 func TestCommandRemovesTheCopyThatACrashLeftBesideALinkedAuthority(t *testing.T) {
 	directory, target := t.TempDir(), filepath.Join(t.TempDir(), "secret.json")
-	require.NoError(t, CreateFederation(directory, []string{"rpki.example.net"}))
+	require.NoError(t, CreateFederation(directory, []string{"rpki.example.net"}, ""))
 	link := filepath.Join(directory, identity.AuthorityFileName)
 	require.NoError(t, os.Rename(link, target))
 	require.NoError(t, os.Symlink(target, link))

@@ -16,7 +16,11 @@ import (
 
 // WriteRequest writes the request of network asn to requestPath. It creates the
 // member's keys in directory unless they exist, so it also serves a renewal.
-func WriteRequest(directory, requestPath string, asn uint32) error {
+// keyStore is the URI of the store for new keys, or empty for files.
+func WriteRequest(directory, requestPath string, asn uint32, keyStore string) error {
+	if asn == identity.FederationASN {
+		return config.InputErrorf("a member's ASN must not be 0")
+	}
 	if err := checkOutputPath(requestPath, requestType, asn); err != nil {
 		return err
 	}
@@ -27,7 +31,7 @@ func WriteRequest(directory, requestPath string, asn uint32) error {
 	defer func() { _ = lock.Close() }()
 	authority, err := identity.LoadAuthority(directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		authority, err = identity.NewMember(asn)
+		authority, err = identity.NewAuthority(asn, keyStore)
 		if err == nil {
 			err = authority.Save(directory)
 		}
@@ -37,6 +41,10 @@ func WriteRequest(directory, requestPath string, asn uint32) error {
 	}
 	if authority.ASN() != asn {
 		return config.InputErrorf("%s belongs to AS%d, not AS%d", directory, authority.ASN(), asn)
+	}
+	if keyStore != "" && keyStore != authority.GetKeyStore() {
+		return config.InputErrorf("%s already has keys outside the key store %s: use a new directory, or 'pathseal ca key-store'",
+			directory, keyStore)
 	}
 	tlsPEM, tlsErr := authority.CreateRequest()
 	rpkiPEM, rpkiErr := ca.CreateMemberRequest(filepath.Join(directory, ca.KeyFileName), asn)

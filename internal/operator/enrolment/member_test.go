@@ -17,7 +17,7 @@ func TestRequestUsesTheAuthorityThatAConcurrentCommandCreates(t *testing.T) {
 	const authorityPath = "member/" + identity.AuthorityFileName
 	lock := testutil.Must(durable.LockDirectory("member"))
 	result := make(chan error, 1)
-	go func() { result <- WriteRequest("member", "request.json", 64500) }()
+	go func() { result <- WriteRequest("member", "request.json", 64500, "") }()
 	time.Sleep(200 * time.Millisecond)
 	require.NoFileExists(t, authorityPath)
 	require.NoError(t, testutil.Must(identity.NewMember(64500)).Save("member"))

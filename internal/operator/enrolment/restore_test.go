@@ -21,7 +21,7 @@ func TestBackupFailsWithoutTheTLSAuthority(t *testing.T) {
 
 func TestBackupWithoutMembersRestoresTheMembersDirectory(t *testing.T) {
 	t.Chdir(t.TempDir())
-	require.NoError(t, CreateFederation("federation", []string{"127.0.0.1:8443"}))
+	require.NoError(t, CreateFederation("federation", []string{"127.0.0.1:8443"}, ""))
 	text := strings.Replace(caConfigText, "asn = 64500", "trust_anchor = true\nmembers_directory = 'members'", 1)
 	require.NoError(t, os.WriteFile("federation/ca.toml", []byte(text), 0o600))
 	require.NoError(t, BackUpCA("federation/ca.toml", "backup"))

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"fmt"
+	"regexp"
+	"syscall"
+	"testing"
+
+	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/node/keystore/keystoretest"
+)
+
+const keyStoreFunctions = `
+has_no_private_key() { ! grep -l 'PRIVATE KEY' "$@"; }
+as_federation() { pathseal "$@" --server 127.0.1.10:8443,127.0.1.1:8443,127.0.1.2:8443 --credentials federation/tls/operator; }
+has_route() { has_output "\* $1" pathseal route show kiruna 198.51.100.0/24 --server 127.0.3.1:8443 --credentials as64501/tls/operator; }
+get_active_ski() { pathseal key list umea --json | jq -r '.[] | select(.state == "active") | .ski'; }
+`
+
+// startFederationInStores runs the deployment guide with the keys of the federation in one store, and those of AS64500 in another.
+func startFederationInStores(
+	t *testing.T, startServer func(testing.TB) *keystoretest.Server,
+) (shell *labtest.Shell, federationStore, memberStore *keystoretest.Server) {
+	t.Parallel()
+	shell = labtest.StartShell(t, labtest.GetBinary(t))
+	federationStore, memberStore = startServer(t), startServer(t)
+	script := labtest.ExtractScript(t, manualDirectory+"deployment.md", "Freeze the schedule")
+	for command, store := range map[string]*keystoretest.Server{"federation init": federationStore, "member request as64500": memberStore} {
+		script = regexp.MustCompile("(?m)^pathseal "+command).ReplaceAllString(script, "$0 --key-store '"+store.URI+"'")
+	}
+	// The cycle sets how often a CA probes its store.
+	script = regexp.MustCompile(`(?m)^data_directory =`).ReplaceAllString(script, "cycle = \"1m\"\n$0")
+	shell.Run(guideFunctions + keyStoreFunctions + script)
+	return shell, federationStore, memberStore
+}
+
+func TestKeysStayInTheirStoreThroughReplacementsAndATakeover(t *testing.T) {
+	t.Parallel()
+	for name, startServer := range keystoretest.Starters {
+		t.Run(name, func(t *testing.T) {
+			shell, _, _ := startFederationInStores(t, startServer)
+			shell.Run("cp -r as64500 standby; pathseal ca backup backup --config as64500/ca.toml; cp federation/rpki-key.pem old-anchor-key.pem")
+			shell.Run(labtest.ExtractScript(t, manualDirectory+"key-replacement.md", ""))
+			shell.Run(`
+has_exit_code 1 cmp standby/rpki-key.pem as64500/rpki-key.pem
+has_exit_code 1 cmp old-anchor-key.pem federation/rpki-key.pem
+has_no_private_key {federation,as64500}/{rpki-key.pem,tls-authority.json} backup/tls-authority.json
+jq -r .key backup/rpki.json | base64 -d | grep 'KEY REFERENCE'
+
+# A standby with the reference to the first key finds the second in the store.
+rm -r standby/{data,tls}; cp -r as64500/{tls,ca.pem,tls-authority.json} standby; sed -i 's/127.0.2.10:/127.0.2.11:/' standby/ca.toml
+start_daemon ca standby/ca
+stop_daemon as64500/ca
+export PATHSEAL_SERVER=127.0.2.11:8443,127.0.2.1:8443
+wait_until pathseal ca takeover
+pathseal rollover start umea --emergency --wait
+wait_until cmp standby/rpki-key.pem as64500/rpki-key.pem
+has_route valid
+`)
+		})
+	}
+}
+
+func TestUnavailableStoreLosesNoRouteAndBlocksNoRevocation(t *testing.T) {
+	shell, federationStore, memberStore := startFederationInStores(t, keystoretest.StartToken)
+	shell.Run("pathseal rollover start umea --wait; first_ski=$(get_active_ski)")
+	federationStore.Stop()
+	memberStore.SendSignal(syscall.SIGSTOP)
+	shell.Run(`
+wait_until has_output key_store_unavailable pathseal health
+wait_until has_output key_store_unavailable as_federation health
+has_exit_code 1 pathseal ca key-store federation
+has_route valid
+as_federation key revoke "$first_ski" --as-federation
+wait_until has_route unsigned
+`)
+	federationStore.Start()
+	memberStore.SendSignal(syscall.SIGCONT)
+	shell.Run(`
+wait_until has_route valid
+pathseal health --wait 1m
+as_federation health --wait 1m
+`)
+}
+
+func TestKeyCustodyGuide(t *testing.T) {
+	shell := startGuideFederation(t)
+	shell.Run(keyStoreFunctions + fmt.Sprintf("store='%s'\n", keystoretest.StartTPM(t).URI) + `
+has_exit_code 2 pathseal ca key-store as64500 tpm:relative
+has_exit_code 1 pathseal ca key-store as64500 "tpm:$PWD/missing"
+has_output 'New keys: +file' pathseal ca key-store as64500
+has_exit_code 1 pathseal federation init other --repository rpki.example.net --key-store "tpm:$PWD/missing"
+pathseal federation init other --repository rpki.example.net --key-store "$store"
+` + labtest.ExtractScript(t, manualDirectory+"key-custody.md", "") + `
+wait_until has_no_private_key as64500/rpki-key.pem
+has_output "CA key: +$store" pathseal ca key-store as64500
+pathseal rollover start umea --wait
+has_route valid
+`)
+}
