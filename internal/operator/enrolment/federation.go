@@ -35,6 +35,9 @@ func CreateFederation(directory string, repositoryAddresses []string, keyStore s
 		}
 		urls = append(urls, "https://"+address)
 	}
+	if _, err := os.Stat(directory); err != nil {
+		defer func() { _ = os.Remove(directory) }() // It is empty only after a failure.
+	}
 	lock, err := tlsauthority.WaitForLock(context.Background(), durable.LockDirectory, directory)
 	if err != nil {
 		return config.NewFileError(directory, err)
