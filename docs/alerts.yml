@@ -55,6 +55,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} holds {{ $value }} invalid routes"
+      - alert: PathsealSignaturesLost
+        expr: increase(pathseal_router_signature_losses_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Unsigned routes have replaced signed best routes at {{ $labels.instance }}; 'pathseal route summary' names the last prefix"
       # The next five rules read the replicas, so they cover every member, whether or not its CA runs.
       - alert: PathsealMemberKeyDue
         expr: max by (member) (pathseal_ledger_key_age_seconds) > 28 * 86400 <= 30 * 86400

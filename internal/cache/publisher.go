@@ -145,6 +145,7 @@ func (p *publisher) validateAndPublish(update *rrdp.Update, now time.Time) {
 	if p.result.ROAsChanged || data.ROAs == nil {
 		data.ROAs = convertROAs(p.result.ROAs)
 	}
+	data.ASPAs = p.result.ASPAs
 	data.DegradedASNs = p.result.DegradedASNs[:min(len(p.result.DegradedASNs), rtr.MaxListLength)]
 	p.server.Publish(data)
 	close(p.published)

@@ -23,6 +23,7 @@ func (p *publisher) getStatus() api.ValidationStatus {
 		status.AgeSeconds = (clock.Now() - data.ReadAt).Seconds()
 		status.KeyCount = len(data.Keys)
 		status.ROACount = data.ROAs.Len()
+		status.ASPACount = data.ASPAs.Len()
 		status.DegradedASNs = data.DegradedASNs
 	}
 	result, _ := p.getResult()
@@ -62,6 +63,8 @@ func registerMetrics(node *daemon.Daemon, reader *fetcher) {
 		func() float64 { return float64(getStatus().KeyCount) })
 	node.AddGauge("pathseal_cache_roa_payloads", "Validated ROA payloads.",
 		func() float64 { return float64(getStatus().ROACount) })
+	node.AddGauge("pathseal_cache_aspas", "Networks with a validated ASPA.",
+		func() float64 { return float64(getStatus().ASPACount) })
 	node.AddGauge("pathseal_cache_degraded_networks", "Networks whose latest publication is not in effect.",
 		func() float64 { return float64(len(getStatus().DegradedASNs)) })
 	node.AddGauge("pathseal_cache_validation_problems", "Objects and CAs that failed validation.",

@@ -45,6 +45,7 @@ func (r *router) monitorRouting(ctx context.Context) error {
 			alarms.checkRejections()
 			alarms.checkFormats()
 			alarms.checkOwnOrigins()
+			alarms.checkOwnASPA()
 			alarms.checkKernel()
 		}
 	}

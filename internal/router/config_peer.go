@@ -68,6 +68,8 @@ type PeerConfig struct {
 	// NextHopIPv4 and NextHopIPv6 default to the session's local address.
 	NextHopIPv4 netip.Addr `toml:"next_hop_ipv4,omitempty"`
 	NextHopIPv6 netip.Addr `toml:"next_hop_ipv6,omitempty"`
+	// AcceptInvalidASPA uses the routes whose paths an ASPA contradicts.
+	AcceptInvalidASPA bool `toml:"accept_invalid_aspa,omitempty"`
 	// RequireBGPsec rejects the peer's unsigned routes.
 	RequireBGPsec bool `toml:"require_bgpsec,omitempty"`
 	// Relay, unless false, lets the router and the peer reach their caches through each other.
@@ -308,6 +310,7 @@ func (p *PeerConfig) compilePolicy(router *Config, neighbor policy.Neighbor, lib
 		Import: policy.ImportSettings{
 			Filter: importFilter, Chain: importChain, RequireBGPsec: p.RequireBGPsec,
 			AcceptInvalidOrigins: router.AcceptInvalidOrigins, AcceptBlackhole: p.AcceptBlackhole, IsMultihop: p.Multihop,
+			AcceptInvalidASPA: p.AcceptInvalidASPA,
 		},
 		Export: policy.ExportSettings{
 			Filter: exportFilter, Chain: exportChain, PrependCount: router.PrependCount,

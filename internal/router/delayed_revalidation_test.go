@@ -20,6 +20,7 @@ import (
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/aspa"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -31,6 +32,7 @@ type originValidator struct {
 
 func (*originValidator) FindKey(model.KeyID) (*ingress.Key, bool) { return nil, false }
 
+func (*originValidator) GetASPAs() *aspa.Table                            { return nil }
 func (*originValidator) RejectsPathKey(model.KeyID, time.Duration) bool   { return false }
 func (*originValidator) ProvesKeyMissing(model.KeyID, time.Duration) bool { return true }
 

@@ -82,6 +82,11 @@ func (r *router) copyRoutes(tx *rib.ReadTx, index rib.Index) (routes []storedRou
 		sender := r.peers.findPeer(func(p *peer) bool { return p.receiver.Source() == route.Source })
 		stored.result.Reason = describeRejection(tx, route, sender)
 		tx.LoadAccepted(route.Path, &stored.Attributes)
+		neighbor := &policy.Neighbor{Role: policy.RoleInternal}
+		if sender != nil {
+			neighbor = &sender.receiver.GetImport().Neighbor
+		}
+		stored.result.ASPAState = neighbor.VerifyPath(&stored.Attributes, r.views.getSnapshot().GetASPAs()).String()
 		if route.Group != 0 {
 			stored.set = tx.AppendSetEncoding(nil, tx.GetGroupSet(route.Group))
 			stored.position = route.Position

@@ -14,7 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/router/view"
 )
 
-// A generation is the policies, the originations and the ROAs under which routes are imported, selected and exported.
+// A generation is the policies, the originations, the ROAs and the ASPAs under which routes are imported, selected and exported.
 // One transaction switches to the next, and an ingress.Migration then moves each prefix to it as a whole.
 
 // importSwitch is the next import policy of a receiver.
@@ -164,7 +164,8 @@ func (a *viewApplier) startOriginMigration(tx *rib.Tx, previous, next *view.Orig
 	isChanged := func(prefix bgp.Prefix) bool { return getMatcher() != nil && getMatcher()(prefix.Netip()) }
 	return a.ingress.StartMigration(tx, ingress.GenerationChange{
 		Cause: transition.CauseOrigin, Prepare: func() { getMatcher() },
-		Affects:   func(_ *ingress.Receiver, prefix bgp.Prefix) bool { return isChanged(prefix) },
-		OnMigrate: a.egress.SwitchOrigins(tx, next, isChanged),
+		Affects:     func(_ *ingress.Receiver, prefix bgp.Prefix) bool { return isChanged(prefix) },
+		AffectsPath: newASPAMatcher(previous.GetASPAs(), next.GetASPAs()),
+		OnMigrate:   a.egress.SwitchOrigins(tx, next, isChanged),
 	})
 }

@@ -29,6 +29,7 @@ import (
 	"pathseal.example/pathseal/internal/node/identity/identitytest"
 	"pathseal.example/pathseal/internal/router/signer"
 	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/aspa"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 	"pathseal.example/pathseal/internal/rpki/rtr/rtrtest"
@@ -94,6 +95,7 @@ type harness struct {
 	operator, ca                *httpapi.Client
 	serial                      uint64
 	roas                        []roa.Payload
+	aspas                       []aspa.Record
 	retiredKeys                 []rtr.RetiredKey
 	lostKeys                    []*testKey
 	originKey, upstreamKey, key *testKey
@@ -186,7 +188,7 @@ func (h *harness) publishKeysReadAt(readAt time.Duration, keys ...*testKey) {
 	attestation, err := rtrtest.SignPosition(h.replica, model.Position{Epoch: 1, Serial: h.serial})
 	require.NoError(h.t, err)
 	data := rtr.Data{Attestation: attestation, ReadAt: readAt, ROAs: roa.NewTable(slices.Values(h.roas))}
-	data.RetiredKeys = h.retiredKeys
+	data.RetiredKeys, data.ASPAs = h.retiredKeys, aspa.NewTable(h.aspas)
 	for _, key := range keys {
 		data.Keys = append(data.Keys, rtr.Key{KeyID: key.getID(), PublicKey: key.point, ExpiresAt: key.expiresAt})
 	}

@@ -53,6 +53,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		sink.emitFlag("view_fresh", "1 while the view is younger than two cycles.", status.View.State == viewFresh)
 		sink.emitMetric(prometheus.GaugeValue, "view_age_seconds", "Age of the view.", status.View.AgeSeconds)
 		sink.emitGauge("view_keys", "Router keys in the view.", status.View.KeyCount)
+		sink.emitGauge("view_aspas", "Networks with an ASPA.", status.View.ASPACount)
 	}
 	if status.BGPsec {
 		sink.emitFlag("signing", "1 while the router has a usable signing key.", !status.SigningSKI.IsZero())
@@ -61,6 +62,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sink.emitCounter("verifications", "Signatures verified.", status.Counters.Verifications)
 	sink.emitCounter("signatures", "Signatures made.", status.Counters.Signatures)
 	sink.emitCounter("best_changes", "Changes of a selected route, other than re-signs.", status.Counters.BestChanges)
+	sink.emitCounter("signature_losses", "Changes of a selected route from a signed to an unsigned one.", status.Counters.SignatureLosses)
 	var usage rib.Usage
 	c.table.Read(func(tx *rib.ReadTx) { usage = tx.GetStatistics().Usage })
 	sink.emitGauge("attribute_sets", "Distinct sets of path attributes.", usage.AttributesCount)

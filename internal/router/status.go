@@ -22,6 +22,7 @@ func (r *router) getViewStatus() api.ViewStatus {
 	status := api.ViewStatus{
 		State: viewExpired, Epoch: current.view.Position.Epoch, Serial: current.view.Position.Serial,
 		AgeSeconds: age.Seconds(), KeyCount: len(current.keys) - len(current.retired), ROACount: current.view.ROAs.Len(),
+		ASPACount: current.GetASPAs().Len(),
 	}
 	if age < r.cycle.FreshnessLimit() {
 		status.State = viewFresh
@@ -73,7 +74,11 @@ func (r *router) readStatus(tx *rib.ReadTx) api.RouterStatus {
 		Counters: api.RouterCounters{
 			UpdatesReceived: counters.UpdateCount, ResignsReceived: counters.ResignCount, ResignSegments: counters.ResignSegmentCount,
 			Verifications: counters.VerificationCount, Signatures: r.egress.GetSignatureCount(), BestChanges: statistics.BestChangeCount,
+			SignatureLosses: statistics.SignatureLossCount,
 		},
+	}
+	if statistics.SignatureLossCount > 0 {
+		status.LastSignatureLoss = statistics.LastSignatureLoss.Netip()
 	}
 	received, retired := tx.GetCounts(r.importer.Source()).States, tx.CountRetiredRoutes()
 	retiredCount := 0
@@ -101,7 +106,8 @@ func (p *peer) readStatus(tx *rib.ReadTx, retiredCount int, fresh bool) api.Peer
 	history := p.sessions.Load()
 	status := api.Peer{
 		Name: p.config.Name, Address: p.config.Address, ASN: p.config.ASN, Role: p.config.Role, State: "idle",
-		BGPsec: history.link.receivesBGPsec(), EstablishedCount: history.establishedCount, RouteServerClient: p.config.RouteServerClient,
+		RouteServer: p.config.RouteServer,
+		BGPsec:      history.link.receivesBGPsec(), EstablishedCount: history.establishedCount, RouteServerClient: p.config.RouteServerClient,
 		UpdatesReceived: p.receiver.GetUpdateCount(), PrefixesSent: history.sentCount, MaxPrefixes: p.receiver.GetPrefixLimit(),
 		Received: summarizeReceived(tx.GetCounts(p.receiver.Source()).States, retiredCount, fresh),
 	}

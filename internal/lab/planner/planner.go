@@ -25,6 +25,11 @@ type Result struct {
 	SignedShare        float64 `json:"signed_share"`
 	PlannedSignedShare float64 `json:"planned_signed_share"`
 	LearnedRouteCount  int     `json:"learned_route_count"`
+	// ForgedStoppedShare is the fraction of forged paths that are stopped if the networks with a signing router publish ASPAs.
+	// MaxForgedStoppedShare is the same if all networks publish.
+	ForgedStoppedShare        float64 `json:"forged_stopped_share"`
+	PlannedForgedStoppedShare float64 `json:"planned_forged_stopped_share"`
+	MaxForgedStoppedShare     float64 `json:"max_forged_stopped_share"`
 	// Routers lists the routers of all Steps in order.
 	Routers []string `json:"routers"`
 	Steps   []Step   `json:"steps"`
@@ -55,6 +60,8 @@ func CreatePlan(ctx context.Context, shape *topology.Topology, isLengthFirst boo
 		SignedShare: m.computeShare(m.signedRouteCount), LearnedRouteCount: m.learnedRouteCount,
 		Routers: []string{}, Steps: []Step{}, Losses: m.listLosses(shape),
 	}
+	forgeries := newForgeryModel(m)
+	result.ForgedStoppedShare, result.MaxForgedStoppedShare = forgeries.computeStoppedShare(false), forgeries.computeStoppedShare(true)
 	gainsPerRouter := map[string]int{}
 	for len(result.Routers) < routerCount && ctx.Err() == nil {
 		if len(result.Steps)%fullSearchInterval == 0 {
@@ -73,6 +80,7 @@ func CreatePlan(ctx context.Context, shape *topology.Topology, isLengthFirst boo
 		result.Steps = append(result.Steps, Step{names, m.computeShare(gain), m.computeShare(m.signedRouteCount)})
 	}
 	result.PlannedSignedShare = m.computeShare(m.signedRouteCount)
+	result.PlannedForgedStoppedShare = forgeries.computeStoppedShare(false)
 	return result, context.Cause(ctx)
 }
 

@@ -16,6 +16,7 @@ type ValidationStatus struct {
 	AgeSeconds   float64             `json:"age_seconds"`
 	KeyCount     int                 `json:"key_count"`
 	ROACount     int                 `json:"roa_count"`
+	ASPACount    int                 `json:"aspa_count"`
 	SessionCount int                 `json:"session_count"`
 	DegradedASNs []uint32            `json:"degraded_asns,omitempty"`
 	Problems     []ValidationProblem `json:"problems,omitempty"`

@@ -37,11 +37,13 @@ type RouterStatus struct {
 	QueuedCount int `json:"queued_count"`
 	// LastChangeAt is when a route last changed, re-signs included. LastResignAt is when
 	// a route whose signatures alone had changed was last verified.
-	LastChangeAt time.Time      `json:"last_change_at,omitzero"`
-	LastResignAt time.Time      `json:"last_resign_at,omitzero"`
-	Routes       RouteSummary   `json:"routes"`
-	View         ViewStatus     `json:"view"`
-	Counters     RouterCounters `json:"counters"`
+	LastChangeAt time.Time `json:"last_change_at,omitzero"`
+	LastResignAt time.Time `json:"last_resign_at,omitzero"`
+	// LastSignatureLoss is the prefix that Counters.SignatureLosses has counted last.
+	LastSignatureLoss netip.Prefix   `json:"last_signature_loss,omitzero"`
+	Routes            RouteSummary   `json:"routes"`
+	View              ViewStatus     `json:"view"`
+	Counters          RouterCounters `json:"counters"`
 }
 
 // RouterCounters are totals since the process started.
@@ -53,6 +55,8 @@ type RouterCounters struct {
 	Verifications   uint64 `json:"verifications"`
 	Signatures      uint64 `json:"signatures"`
 	BestChanges     uint64 `json:"best_changes"`
+	// SignatureLosses counts the changes of a selected route from a signed to an unsigned one.
+	SignatureLosses uint64 `json:"signature_losses"`
 }
 
 // RouteSummary counts routes by state.
@@ -104,7 +108,9 @@ type Route struct {
 	CustomersOnly bool `json:"customers_only,omitempty"`
 	Blackhole     bool `json:"blackhole,omitempty"`
 	// OriginState is valid, invalid or not-found (RFC 6811).
-	OriginState string     `json:"origin_state"`
+	OriginState string `json:"origin_state"`
+	// ASPAState is valid, invalid or unknown.
+	ASPAState   string     `json:"aspa_state"`
 	Retained    bool       `json:"retained,omitempty"`
 	NextHop     netip.Addr `json:"next_hop,omitzero"`
 	LocalPref   uint32     `json:"local_pref"`
@@ -147,6 +153,7 @@ type Peer struct {
 	ASN     uint32 `json:"asn"`
 	// Role is customer, peer, provider or internal.
 	Role             string         `json:"role"`
+	RouteServer      bool           `json:"route_server,omitempty"`
 	State            string         `json:"state"`
 	BGPsec           bool           `json:"bgpsec"`
 	EstablishedAt    time.Time      `json:"established_at,omitzero"`

@@ -5,13 +5,15 @@ import "pathseal.example/pathseal/internal/model"
 // ViewStatus describes the view that a router validates against.
 type ViewStatus struct {
 	// State is fresh, stale or expired. A router without a view reports expired.
-	State      string        `json:"state"`
-	Epoch      uint64        `json:"epoch"`
-	Serial     uint64        `json:"serial"`
-	AgeSeconds float64       `json:"age_seconds"`
-	KeyCount   int           `json:"key_count"`
-	ROACount   int           `json:"roa_count"`
-	Caches     []CacheStatus `json:"caches,omitempty"`
+	State      string  `json:"state"`
+	Epoch      uint64  `json:"epoch"`
+	Serial     uint64  `json:"serial"`
+	AgeSeconds float64 `json:"age_seconds"`
+	KeyCount   int     `json:"key_count"`
+	ROACount   int     `json:"roa_count"`
+	// ASPACount is the number of networks with an ASPA, in the view or in a ROA-only source.
+	ASPACount int           `json:"aspa_count"`
+	Caches    []CacheStatus `json:"caches,omitempty"`
 	// Digest is equal for views with the same keys, retired keys and ROAs. Only PathView returns it.
 	Digest string `json:"digest,omitempty"`
 	// ROASources describes the [[roa_source]] sessions. ROACount does not include their payloads.

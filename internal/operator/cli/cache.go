@@ -45,10 +45,10 @@ func newCacheQueryCommand(
 			return []cacheRow{row}, nil
 		})
 		return printRows(command, rows, err, func(output *textOutput) {
-			output.addRow("CACHE", "ASN", "STATE", "EPOCH", "SERIAL", "AGE", "KEYS", "ROAS", "SESSIONS")
+			output.addRow("CACHE", "ASN", "STATE", "EPOCH", "SERIAL", "AGE", "KEYS", "ROAS", "ASPAS", "SESSIONS")
 			for _, row := range rows {
 				output.addRow(row.Name, row.ASN, row.State, row.Epoch, row.Serial, fmt.Sprintf("%.1fs", row.AgeSeconds),
-					row.KeyCount, row.ROACount, row.SessionCount)
+					row.KeyCount, row.ROACount, row.ASPACount, row.SessionCount)
 			}
 			for _, row := range rows {
 				for _, problem := range row.Problems {

@@ -46,6 +46,8 @@ func newPlanCommand() *cobra.Command {
 func formatPlan(output *textOutput, plan *planner.Result) {
 	formatShare := func(share float64) string { return fmt.Sprintf("%.2f%%", 100*share) }
 	output.addLine("%s of %d learned best routes are signed.", formatShare(plan.SignedShare), plan.LearnedRouteCount)
+	output.addLine("ASPAs of the networks with a signing router stop %s of forged paths, and those of all networks %s.",
+		formatShare(plan.ForgedStoppedShare), formatShare(plan.MaxForgedStoppedShare))
 	if len(plan.Losses) > 0 {
 		output.addLine("\nMost signatures are lost at these legacy routers:")
 		output.addRow("ROUTER", "ASN", "ROUTES", "SHARE")
@@ -54,7 +56,8 @@ func formatPlan(output *textOutput, plan *planner.Result) {
 		}
 	}
 	if len(plan.Steps) > 0 {
-		output.addLine("\nUpgrading %d routers raises the signed share to %s:", len(plan.Routers), formatShare(plan.PlannedSignedShare))
+		output.addLine("\nUpgrading %d routers raises the signed share to %s, and the stopped forged paths to %s:", len(plan.Routers),
+			formatShare(plan.PlannedSignedShare), formatShare(plan.PlannedForgedStoppedShare))
 		output.addRow("STEP", "GAIN", "SIGNED", "ROUTERS")
 		for index, step := range plan.Steps {
 			output.addRow(index+1, formatShare(step.Gain), formatShare(step.SignedShare), strings.Join(step.Routers, ", "))

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -71,7 +72,7 @@ func formatRouteDetail(output *textOutput, route api.Route) {
 		marker = "*"
 	}
 	if route.Peer != "" {
-		source = fmt.Sprintf("from %s, local preference %d, origin %s", route.Peer, route.LocalPref, route.OriginState)
+		source = fmt.Sprintf("from %s, local preference %d, origin %s, ASPA %s", route.Peer, route.LocalPref, route.OriginState, route.ASPAState)
 	}
 	if route.Retained {
 		source += ", retained by graceful restart"
@@ -110,10 +111,15 @@ func formatRouteDetail(output *textOutput, route api.Route) {
 }
 
 func showRouteSummary(command *cobra.Command, router *fleet.Endpoint, _ []string) error {
-	var summary api.RouteSummary
-	if err := router.Get(command.Context(), api.PathRouteSummary, &summary); err != nil {
+	var status api.RouterStatus
+	if err := router.Get(command.Context(), api.PathRouterStatus, &status); err != nil {
 		return err
 	}
+	summary := struct {
+		api.RouteSummary
+		SignatureLosses   uint64       `json:"signature_losses"`
+		LastSignatureLoss netip.Prefix `json:"last_signature_loss,omitzero"`
+	}{status.Routes, status.Counters.SignatureLosses, status.LastSignatureLoss}
 	return printResult(command, summary, func(output *textOutput) {
 		output.addRow("STATE", "BEST", "RECEIVED")
 		output.addRow("valid", summary.Best.Valid, summary.Received.Valid)
@@ -124,6 +130,10 @@ func showRouteSummary(command *cobra.Command, router *fleet.Endpoint, _ []string
 		output.addRow("invalid", emptyCell, summary.Received.Invalid)
 		output.addRow("filtered", emptyCell, summary.Received.Filtered)
 		output.addRow("local", summary.Best.Local, emptyCell)
+		if summary.SignatureLosses > 0 {
+			output.addLine("\nSigned best routes that an unsigned one has replaced since the start: %d. The last is %s.",
+				summary.SignatureLosses, summary.LastSignatureLoss)
+		}
 	})
 }
 
@@ -182,6 +192,7 @@ func showView(command *cobra.Command, router *fleet.Endpoint, _ []string) error 
 		output.addRow("Position", fmt.Sprintf("epoch %d, serial %d", view.Epoch, view.Serial))
 		output.addRow("Router keys", view.KeyCount)
 		output.addRow("ROA payloads", view.ROACount)
+		output.addRow("ASPAs", view.ASPACount)
 		if len(view.Caches) > 0 {
 			output.addLine("")
 			output.addRow("CACHE", "CONNECTED", "SELECTED", "LAST ERROR")

@@ -17,6 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
+	"pathseal.example/pathseal/internal/rpki/aspa"
 )
 
 const (
@@ -91,6 +92,7 @@ type batch struct {
 	receiver     *Receiver
 	session      *bgp.Session
 	importPolicy *policy.Import
+	aspas        *aspa.Table
 	// generation is at most that of importPolicy and of the Validator.
 	generation   uint64
 	cause        transition.Cause
@@ -137,6 +139,7 @@ func (r *Receiver) newSessionBatch(session *bgp.Session, cause transition.Cause,
 	b.session = session
 	b.generation = r.pipeline.migrator.generation.Load()
 	b.importPolicy = r.importPolicy.Load()
+	b.aspas = r.pipeline.options.GetValidator().GetASPAs()
 	b.cause = cause
 	b.startTime = clock.Now()
 	return b
@@ -149,7 +152,7 @@ func (b *batch) free() {
 	b.signatures = b.signatures[:0]
 	b.receiver = nil
 	b.session = nil
-	b.importPolicy = nil
+	b.importPolicy, b.aspas = nil, nil
 	b.messageCount = 0
 	b.hasPending = false
 	b.isBulk = false
@@ -169,7 +172,7 @@ func (b *batch) finishPath() int32 {
 		b.paths = b.paths[:last]
 		return int32(last - 1)
 	}
-	added.match = b.importPolicy.Match(&added.Attributes)
+	added.match = b.importPolicy.MatchASPAs(b.importPolicy.Match(&added.Attributes), &added.Attributes, b.aspas)
 	added.isResolved = false
 	added.lastAccepted = noPosition
 	b.attributeByteCount += len(added.ASPath) + len(added.Transitive) + len(added.ClusterList)

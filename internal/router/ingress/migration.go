@@ -27,6 +27,8 @@ type GenerationChange struct {
 	Prepare func()
 	// Affects reports whether the import of a receiver's route to a prefix can have another result.
 	Affects func(*Receiver, bgp.Prefix) bool
+	// AffectsPath, if set, is Affects for a change that depends on the path. Its calls do not overlap.
+	AffectsPath func(*Receiver, *rib.ReadTx, rib.PathID) bool
 	// OnMigrate gets each prefix once, in the transaction that migrates it, as a word of a rib.Set.
 	OnMigrate func(tx *rib.Tx, wordIndex int, mask uint64)
 }
@@ -253,7 +255,8 @@ func (c *chunk) addRoutes(tx *rib.ReadTx, index rib.Index, isOutdated bool) {
 			continue
 		}
 		position := slices.IndexFunc(c.migrations, func(migration *Migration) bool {
-			return migration.remaining.Contains(index) && migration.Affects(group.receiver, tx.GetPrefix(index))
+			return migration.remaining.Contains(index) && (migration.Affects(group.receiver, tx.GetPrefix(index)) ||
+				migration.AffectsPath != nil && migration.AffectsPath(group.receiver, tx, route.Path))
 		})
 		if position >= 0 {
 			group.cause = c.migrations[position].Cause

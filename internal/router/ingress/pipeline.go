@@ -17,10 +17,11 @@ import (
 	"pathseal.example/pathseal/internal/router/recorder"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
+	"pathseal.example/pathseal/internal/rpki/aspa"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
-// Validator is the immutable result of one view and its ROAs.
+// Validator is the immutable result of one view, its ROAs and its ASPAs.
 type Validator interface {
 	// FindKey returns nil for a key under which no route may be used. isWithdrawn means that it is known to be revoked.
 	FindKey(id model.KeyID) (key *Key, isWithdrawn bool)
@@ -30,6 +31,7 @@ type Validator interface {
 	// RejectsPathKey reports whether a path key makes an unsigned route that arrived at arrivalTime invalid.
 	RejectsPathKey(id model.KeyID, arrivalTime time.Duration) bool
 	ValidateOrigin(prefix bgp.Prefix, originASN uint32) roa.State
+	GetASPAs() *aspa.Table
 }
 
 // Options configures a Pipeline. Its callbacks must not block.

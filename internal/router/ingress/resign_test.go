@@ -25,6 +25,7 @@ import (
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/recorder"
 	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/rpki/aspa"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -62,6 +63,7 @@ func (*fixture) FindKey(id model.KeyID) (*Key, bool) {
 	return nil, id.SKI[0] > unknownKeyNumber
 }
 
+func (*fixture) GetASPAs() *aspa.Table                            { return nil }
 func (*fixture) RejectsPathKey(model.KeyID, time.Duration) bool   { return false }
 func (*fixture) ProvesKeyMissing(model.KeyID, time.Duration) bool { return false }
 func (*fixture) ValidateOrigin(bgp.Prefix, uint32) roa.State      { return roa.NotFound }

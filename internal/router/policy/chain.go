@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/rpki/aspa"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -24,6 +25,8 @@ type Chain struct {
 	rules           []*rule
 	policies        []*namedPolicy
 	usesOriginState bool
+	// excludedByASPAState has, for each state, one bit for each rule that requires another.
+	excludedByASPAState [aspa.StateCount]uint64
 }
 
 // Match is the part of a result that depends only on a route's attributes.

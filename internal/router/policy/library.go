@@ -112,6 +112,7 @@ func (l *Library) NewChain(names []string) (chain Chain, err error) {
 		}
 	}
 	chain.usesOriginState = slices.ContainsFunc(chain.rules, func(r *rule) bool { return r.hasOriginState })
+	chain.indexASPAConditions()
 	return chain, nil
 }
 

@@ -63,6 +63,7 @@ type ImportSettings struct {
 	Chain                Chain
 	RequireBGPsec        bool
 	AcceptInvalidOrigins bool
+	AcceptInvalidASPA    bool
 	AcceptBlackhole      bool
 	// IsMultihop permits next hops that are not on the link shared with an eBGP peer.
 	IsMultihop bool

@@ -21,6 +21,7 @@ const (
 	ReasonDefaultOriginated
 	ReasonClusterLoop
 	ReasonForeignNextHop
+	ReasonASPAInvalid
 
 	reasonFirstRule Reason = 24
 	// ReasonCount is above every Reason.
@@ -29,6 +30,7 @@ const (
 
 var reasonTexts = [reasonFirstRule]string{
 	ReasonOriginInvalid:     "a ROA contradicts the origin AS or the prefix length",
+	ReasonASPAInvalid:       "an ASPA contradicts the path: it is a route leak or has an invented adjacency",
 	ReasonASPathLoop:        "AS path loop",
 	ReasonReflectionLoop:    "ORIGINATOR_ID loop",
 	ReasonClusterLoop:       "CLUSTER_LIST loop",

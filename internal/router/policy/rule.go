@@ -40,6 +40,7 @@ type RuleConfig struct {
 	Communities     []string `toml:"communities,omitempty" config:"nonempty"`
 	OriginState     string   `toml:"origin_state,omitempty"`
 	PathState       string   `toml:"path_state,omitempty"`
+	ASPAState       string   `toml:"aspa_state,omitempty"`
 
 	SetLocalPref      *uint32  `toml:"set_local_pref,omitempty"`
 	SetMED            *uint32  `toml:"set_med,omitempty"`
@@ -62,6 +63,7 @@ type rule struct {
 	minASPathLength uint16
 	communities     []communityPattern
 	pathState       string
+	aspaState       string
 	originState     roa.State
 	hasOriginState  bool
 
@@ -98,7 +100,10 @@ func (r *rule) compilePathConditions(settings *RuleConfig) (err error) {
 }
 
 func (r *rule) compileConditions(settings *RuleConfig, library *Library) (err error) {
-	r.pathState = settings.PathState
+	r.pathState, r.aspaState = settings.PathState, settings.ASPAState
+	if err := checkASPAState(r.aspaState); err != nil {
+		return err
+	}
 	if !slices.Contains([]string{"", pathStateValid, pathStateUnsigned, pathStateLocal}, r.pathState) {
 		return fmt.Errorf("path_state %.80q is invalid: expected valid, unsigned or local", r.pathState)
 	}

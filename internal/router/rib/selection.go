@@ -75,6 +75,10 @@ func (t *Tx) setBest(index Index, best, previous candidate) {
 	t.statistics.BestCounts[previous.getState()]--
 	t.statistics.BestCounts[best.getState()]++
 	t.statistics.BestChangeCount++
+	if previous.isSigned() && best.getState() == model.RouteUnsigned {
+		t.statistics.SignatureLossCount++
+		t.statistics.LastSignatureLoss = t.GetPrefix(index)
+	}
 	if t.observer != nil {
 		t.observer.OnBestChange(t, index, t.GetLabel(t.describeRoute(previous)))
 	}

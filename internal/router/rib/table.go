@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -98,6 +99,9 @@ type Statistics struct {
 	// BestChangeCount does not count re-signs.
 	BestChangeCount            uint64
 	LastChangeAt, LastResignAt time.Time
+	// SignatureLossCount counts the changes from a signed to an unsigned route, and LastSignatureLoss is the prefix of the latest.
+	SignatureLossCount uint64
+	LastSignatureLoss  bgp.Prefix
 	Usage
 }
 

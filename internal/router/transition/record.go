@@ -62,7 +62,7 @@ const (
 	CauseKeyRemoved                  // a key on the path left the view, or its retirement ended
 	CauseKeyAdded                    // a key on the path entered the view
 	CauseKeyMissing                  // a pending route's key is still unknown in a later view
-	CauseOrigin                      // the ROAs changed
+	CauseOrigin                      // the ROAs or the ASPAs changed
 	CausePolicy                      // the configuration was loaded or changed
 	CauseLocal                       // an operator announced or withdrew the prefix
 	CauseDump                        // a row of a table dump

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gaissmai/bart"
 
+	"pathseal.example/pathseal/internal/rpki/aspa"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -14,10 +15,11 @@ import (
 // which then costs less than a trie of the changed prefixes.
 const maxMatchedPrefixCount = 1 << 16
 
-// Origins is the immutable set of ROA payloads against which a router validates: the view's and
+// Origins is the immutable set of ROA payloads and ASPAs against which a router validates: the view's and
 // those of ROA-only sources. The zero value is empty.
 type Origins struct {
 	tables roa.Union
+	aspas  *aspa.Table
 	SourceSummary
 }
 
@@ -46,9 +48,9 @@ func (o *Origins) Validate(prefix netip.Prefix, originASN uint32) roa.State {
 	return state
 }
 
-// HasSameTables reports whether next validates every route alike because it shares the tables of payloads.
+// HasSameTables reports whether next validates every route alike because it shares the tables.
 func (o *Origins) HasSameTables(next *Origins) bool {
-	return slices.Equal(o.tables, next.tables) && (o.isPartial == next.isPartial || o.IsEmpty())
+	return slices.Equal(o.tables, next.tables) && (o.isPartial == next.isPartial || o.IsEmpty()) && o.aspas == next.aspas
 }
 
 // NewChangeMatcher returns a test for the prefixes whose origin state can differ in next, or nil if there are none.
@@ -139,7 +141,9 @@ func (s *selector) updateOrigins(now time.Duration) {
 	for _, removed := range s.removedSources {
 		addTable(s.getOwnROAs(removed, now))
 	}
-	if s.origins == nil || next.SourceSummary != s.origins.SourceSummary || !slices.Equal(next.tables, s.origins.tables) {
+	s.selectASPAs(next, now)
+	if s.origins == nil || next.SourceSummary != s.origins.SourceSummary || next.aspas != s.origins.aspas ||
+		!slices.Equal(next.tables, s.origins.tables) {
 		s.origins = next
 	}
 }

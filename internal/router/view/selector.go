@@ -8,6 +8,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki/aspa"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -39,7 +40,9 @@ type selector struct {
 	// attestedWait is how long after startedAt only a Pathseal cache, if one is configured, may provide the first view.
 	attestedWait time.Duration
 	origins      *Origins
-	sources      []*source // in configured order
+	// aspaTables holds the inputs of origins.aspas.
+	aspaTables []*aspa.Table
+	sources    []*source // in configured order
 	// removedSources holds the ROA-only sources that a reload has removed, while an added one has yet to answer.
 	removedSources []*source
 	view           *View

@@ -203,3 +203,15 @@ func (t *Table) ApplyChanges(changes []Record) *Table {
 	}
 	return indexRecords(append(result, remaining...))
 }
+
+// MergeTables returns the union of tables, as NewTable does for their records.
+func MergeTables(tables []*Table) *Table {
+	if len(tables) == 1 {
+		return tables[0]
+	}
+	var records []Record
+	for _, table := range tables {
+		records = append(records, table.GetRecords()...)
+	}
+	return NewTable(records)
+}

@@ -8,6 +8,8 @@ const (
 	Unknown State = iota
 	Valid
 	Invalid
+	// StateCount is above every State.
+	StateCount
 )
 
 // String returns the name that commands and policies use.

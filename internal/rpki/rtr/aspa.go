@@ -16,6 +16,9 @@ const (
 	maxASPALength = 64 << 10
 )
 
+// CarriesASPAs reports whether the protocol version has ASPA PDUs.
+func (u *Update) CarriesASPAs() bool { return u.Version >= aspaVersion }
+
 func (e *encoder) addASPA(change aspa.Record) {
 	defer e.endPDU(e.beginPDU(typeASPA, uint16(encodeFlag(len(change.Providers) > 0))<<8))
 	e.addUint32(change.Customer)

@@ -105,3 +105,15 @@ tests:
       - expr: ALERTS
         eval_time: 1m
         exp_samples: [{labels: 'ALERTS{alertname="PathsealManifestExpiring",alertstate="firing",instance="ca",severity="critical"}', value: 1}]
+
+  - name: a best route that loses its signatures, but no restart of the router
+    interval: 1m
+    input_series:
+      - series: pathseal_router_signature_losses_total{instance="r1"}
+        values: 7x4 0x4 1x30
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 9m, exp_samples: []}
+      - expr: ALERTS
+        eval_time: 10m
+        exp_samples: [{labels: 'ALERTS{alertname="PathsealSignaturesLost",alertstate="firing",instance="r1",severity="warning"}', value: 1}]
+      - {expr: ALERTS, eval_time: 26m, exp_samples: []}
