@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 	addSection(root, "Evaluation", newDemoCommand(), newLabCommand(), newPlanCommand(),
 		newGroupCommand("bench", "Measure performance", newBenchCryptoCommand(), newBenchIngestCommand(), newBenchStormCommand(),
 			newBenchPeersCommand(), newBenchCustomersCommand(), newBenchEmergencyCommand(), newBenchFailuresCommand(),
+			newBenchRouteServerCommand(),
 			newBenchControlCommand()))
 	addSection(root, "Operation", newRolloverCommand(), newKeyCommand(), newScheduleCommand(), newRouteCommand(),
 		newPeerCommand(), newViewCommand(), newHealthCommand(), newDashboardCommand())

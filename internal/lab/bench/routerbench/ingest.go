@@ -1,5 +1,5 @@
 // Package routerbench owns the benchmarks of one router process between synthetic peers on
-// loopback TCP: "pathseal bench ingest", "pathseal bench peers" and "pathseal bench customers".
+// loopback TCP: "pathseal bench" ingest, peers, customers and route-server.
 package routerbench
 
 import (
