@@ -46,6 +46,11 @@ Replicas list the keys that are left from two cycles before the stop, when runni
 revocation. The list is one replica's word, so a cache keeps the expiry over two cycles ahead of its read: a lying replica can make the routers behind it send unsigned
 routes, but no fresh view loses a key.
 
+A standard cache has no expiries, so its router signed past the deadline and its routes were withdrawn (`standard-cache-signer-misses-order-deadline`).
+Its Pathseal peers have the shortened expiry, and already name revoked keys to it. They now also name the keys of its own network that are about to expire,
+which needs no message of its own: 0 routes lost in three runs. Naming them to every peer would exceed the list's limit in an order of 7,200 keys.
+If the peer has only standard caches too, nobody on that session knows of the deadline.
+
 ## Revoking at the deadline
 
 `key_revoked_by_federation` needs a signature per key in the federation's log, which every CA copies: members × keys again. The trust anchor instead

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/rand"
+	"crypto/rsa"
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
@@ -259,30 +260,23 @@ func (k *Keeper) saveState() {
 }
 
 // Run requests the lease at intervals until ctx ends or it returns ErrRoleChanged.
-func (k *Keeper) Run(ctx context.Context, options Options) (err error) {
+func (k *Keeper) Run(ctx context.Context, options Options) error {
 	k.mutex.Lock()
 	k.options = options
 	k.mutex.Unlock()
 	interval := options.Duration / requestsPerDuration
 	backOff := retry.NewBackOff(min(interval, time.Second))
-	var provenKey crypto.Signer
-	var proof []byte
+	var proof keyProof
 	for {
 		k.mutex.Lock()
 		k.startedCount++
 		k.mutex.Unlock()
 		request, changed := k.buildRequest(), options.Watch.WatchChanges()
-		if options.GetKey == nil {
-			proof = nil
-		} else if key := options.GetKey(); key != provenKey {
-			proof, err = crypto.SignMessage(key, rand.Reader, request.EncodeProofInput(), crypto.SHA256)
-			if err != nil {
-				return err
-			}
-			provenKey = key
+		var response api.LeaseResponse
+		err := proof.updateSignature(options.GetKey, request)
+		if request.Proof = proof.signature; err == nil {
+			response, err = options.Repository.RequestLease(ctx, request)
 		}
-		request.Proof = proof
-		response, err := options.Repository.RequestLease(ctx, request)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -310,6 +304,28 @@ func (k *Keeper) Run(ctx context.Context, options Options) (err error) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// keyProof is signed once per key, so that a holder keeps its lease while its key store is unavailable.
+type keyProof struct {
+	publicKey *rsa.PublicKey
+	signature []byte
+}
+
+func (p *keyProof) updateSignature(getKey func() crypto.Signer, request api.LeaseRequest) error {
+	if getKey == nil {
+		return nil
+	}
+	key := getKey()
+	if p.publicKey != nil && p.publicKey.Equal(key.Public()) {
+		return nil
+	}
+	signature, err := crypto.SignMessage(key, rand.Reader, request.EncodeProofInput(), crypto.SHA256)
+	if err == nil {
+		p.publicKey, _ = key.Public().(*rsa.PublicKey)
+		p.signature = signature
+	}
+	return err
 }
 
 func (k *Keeper) buildRequest() api.LeaseRequest {

@@ -51,9 +51,9 @@ func (m *member) findRollover(id string) *api.Rollover {
 // explainWait names the clock if that holds r, which may be nil, and says if its key is revoked all the same.
 func (m *member) explainWait(r *api.Rollover) *api.Rollover {
 	if r != nil && r.Phase == api.PhaseRevoke {
-		r.IsOldKeyRevoked = m.isAdmitted(r.OldSKI) && m.areAllAdmitted()
+		r.IsOldKeyRevoked = m.areAllAdmitted() && (m.isAdmitted(r.OldSKI) || r.Emergency && m.ledger.IsKeyRevoked(m.ledger.Member, r.OldSKI))
 		if r.IsOldKeyRevoked {
-			r.WaitReason = "the repository has not committed the revocation, so standard validators may still accept the key"
+			r.WaitReason = "the CRL is not published yet, so standard validators may still accept the key"
 		}
 	}
 	if r != nil && m.clockError != nil && !r.IsFinished() && (!r.Emergency || r.WaitCause == api.WaitRepository) {

@@ -46,7 +46,7 @@ var routerAlarms = []struct {
 	{alarmRouterConnectedTwice, daemon.SeverityCritical, "a second process with the credentials of these routers has been refused"},
 	{alarmRouterQuarantined, daemon.SeverityWarning, "routers get no key until a rollover is started"},
 	{alarmRevocationUnpublished, daemon.SeverityCritical,
-		"the repository has not acknowledged a revocation or emergency, so the keys of these routers are still valid"},
+		"the repository has not acknowledged a revocation or emergency, so the keys of these routers may still be valid"},
 	{alarmRouterLosingKeys, daemon.SeverityWarning, "routers have repeatedly reported the loss of their key"},
 	{alarmReplacementSuspended, daemon.SeverityCritical,
 		"routers have lost too many keys, may be compromised, and get no key until a rollover is started"},

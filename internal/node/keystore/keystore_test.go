@@ -11,6 +11,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -90,9 +91,11 @@ func TestPausedStoreTimesOutAndRecovers(t *testing.T) {
 	runWithEachStore(t, func(t *testing.T, server *keystoretest.Server) {
 		key := testutil.Must(GenerateKey(server.URI, P256))
 		server.SendSignal(syscall.SIGSTOP)
-		require.ErrorContains(t, ProbeKey(key), "no answer within 5s")
+		require.ErrorContains(t, ProbeKey(key), "it does not answer")
+		assert.True(t, key.(*Key).store.isHung.Load())
+		require.ErrorIs(t, ProbeKey(key), ErrUnavailable)
 		server.SendSignal(syscall.SIGCONT)
-		require.NoError(t, ProbeKey(key))
+		testutil.WaitForSuccess(t, time.Minute, func() error { return ProbeKey(key) })
 	})
 }
 

@@ -10,10 +10,12 @@ import (
 	"math/big"
 	"net"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,6 +25,7 @@ import (
 const (
 	maxPINBytes    = 4096
 	dialRetryDelay = 2 * time.Millisecond
+	hungTimeout    = 20 * time.Millisecond
 	uriForms       = "pkcs11:token=LABEL?socket=PATH&pin-source=FILE or tpm:PATH[?pin-source=FILE]"
 )
 
@@ -40,6 +43,8 @@ type store struct {
 	device device
 	// semaphore has an element while an operation runs, which may be longer than its caller waits.
 	semaphore chan struct{}
+	// isHung is set from a caller's timeout until the device next answers.
+	isHung atomic.Bool
 }
 
 // stores maps each URI to its *store, so that the keys of a process share one login.
@@ -86,8 +91,11 @@ func parseURI(uri string) (device, error) {
 	return nil, config.InputErrorf("key store is %q, expected %s, with absolute paths", uri, uriForms)
 }
 
-// runOperation waits at most timeout for the device and the result.
+// runOperation waits at most timeout for the device and the result. A hung device gets hungTimeout, so that it stalls no event loop twice.
 func runOperation[T any](s *store, timeout time.Duration, operation func() (T, error)) (result T, err error) {
+	if s.isHung.Load() {
+		timeout = hungTimeout
+	}
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	type outcome struct {
@@ -102,6 +110,7 @@ func runOperation[T any](s *store, timeout time.Duration, operation func() (T, e
 			go func() {
 				defer func() { <-s.semaphore }()
 				result, err := operation()
+				s.isHung.Store(errors.Is(err, os.ErrDeadlineExceeded))
 				finished <- outcome{result, err}
 			}()
 		case done := <-finished:
@@ -110,7 +119,8 @@ func runOperation[T any](s *store, timeout time.Duration, operation func() (T, e
 			}
 			return done.result, nil
 		case <-timer.C:
-			return result, fmt.Errorf("%w: %s: no answer within %v", ErrUnavailable, s.uri, timeout)
+			s.isHung.Store(true)
+			return result, fmt.Errorf("%w: %s: it does not answer", ErrUnavailable, s.uri)
 		}
 	}
 }

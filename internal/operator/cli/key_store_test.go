@@ -83,6 +83,26 @@ as_federation health --wait 1m
 `)
 }
 
+func TestCAOutlivesItsStoreAndRevokesInAnEmergency(t *testing.T) {
+	shell, _, memberStore := startFederationInStores(t, keystoretest.StartTPM)
+	shell.Run(`
+pathseal rollover start umea --wait; first_ski=$(get_active_ski)
+wait_until has_output '"standby_staged": true' pathseal rollover status umea --json
+`)
+	memberStore.Stop()
+	shell.Run(`
+pathseal config reload ca
+pathseal rollover start umea --emergency --wait >emergency.log 2>&1 &
+wait_until grep "revoked key $first_ski" emergency.log
+has_output 'is revoked' as_federation key show "$first_ski"
+has_route valid
+stop_daemon as64500/ca; start_daemon ca as64500/ca
+wait_until has_output key_store_unavailable pathseal health
+`)
+	memberStore.Start()
+	shell.Run("pathseal health --wait 1m; pathseal rollover start umea --wait; has_route valid")
+}
+
 func TestKeyCustodyGuide(t *testing.T) {
 	shell := startGuideFederation(t)
 	shell.Run(keyStoreFunctions + fmt.Sprintf("store='%s'\n", keystoretest.StartTPM(t).URI) + `

@@ -288,7 +288,7 @@ func (f *rolloverFollower) reportProgress(rollover api.Rollover) {
 	if isDelayed := !rollover.Durable || f.phase == api.PhaseRevoke; rollover.IsOldKeyRevoked && isDelayed && f.recordReportedAt.IsZero() {
 		f.recordReportedAt = time.Now()
 		f.printLine(rollover, fmt.Sprintf("revoked key %s: a majority of the replicas has its record; "+
-			"the rollover finishes once they have a leader", rollover.OldSKI))
+			"the rollover finishes once they have a leader and its CA has published the CRL", rollover.OldSKI))
 	}
 	if !f.wasRevocationReported {
 		for _, ski := range rollover.RevokedSKIs {
