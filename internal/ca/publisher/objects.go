@@ -31,6 +31,9 @@ func (p *Publisher) buildObjects(desired *Desired, roas objectSet, now time.Time
 			return nil, nil, fmt.Errorf("%s: %w", name, err)
 		}
 	}
+	if err := p.addASPAs(objects, desired.ASPAs, now); err != nil {
+		return nil, nil, err
+	}
 	maps.DeleteFunc(objects, func(_ string, file object) bool { return !slices.ContainsFunc(issuers, file.isIssuedBy) })
 	revokedAt := now.Add(-clockSkewAllowance)
 	for serial, expiresAt := range desired.RevokedSerials {

@@ -34,6 +34,12 @@ func parseObject(name string, content []byte) (object, error) {
 			return object{content: content}, err
 		}
 		return object{content, roa.Certificate}, nil
+	case rpki.ASPAExtension:
+		parsed, err := rpki.ParseASPA(content)
+		if err != nil {
+			return object{content: content}, err
+		}
+		return object{content, parsed.Certificate}, nil
 	default:
 		certificate, err := rpki.ParseCertificate(content)
 		return object{content, certificate}, err

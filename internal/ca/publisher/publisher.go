@@ -17,6 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/aspa"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
@@ -28,15 +29,17 @@ const (
 	alarmRecordNotWritten  = "record_not_written"
 )
 
-// Desired is the certificates and revocations that a publication point must hold. It is immutable.
+// Desired is the certificates, revocations and ASPAs that a publication point must hold. It is immutable.
 type Desired struct {
 	// Certificates maps file names to DER certificates.
 	Certificates map[string][]byte
 	// RevokedSerials maps serials that the CRL must list to the expiry of their certificates.
 	RevokedSerials map[string]time.Time
+	// ASPAs are few and small, so they are signed within the publication.
+	ASPAs []aspa.Record
 	// Acknowledge is called, possibly repeatedly, with a position at which all of this is in effect.
 	Acknowledge func(context.Context, model.Position)
-	// AcknowledgePartial, unless it is nil, lets the publisher omit the new Certificates while a quota refuses them.
+	// AcknowledgePartial, unless it is nil, lets the publisher omit the new Certificates and ASPAs while a quota refuses them.
 	// It is then called instead of Acknowledge, with their names.
 	AcknowledgePartial func(ctx context.Context, position model.Position, refusedNames []string)
 }

@@ -164,9 +164,7 @@ func (s *roaSigner) signObjects(ctx context.Context, issuer *rpki.Issuer, conten
 	now := time.Now()
 	reusable := objectSet{}
 	for _, candidates := range []objectSet{maps.Clone(s.signed), maps.Clone(published)} {
-		maps.DeleteFunc(candidates, func(_ string, file object) bool {
-			return !file.isIssuedBy(issuer) || file.certificate.NotAfter.Sub(now) <= roaRenewalMargin || s.IsPremature(file.certificate)
-		})
+		maps.DeleteFunc(candidates, func(_ string, file object) bool { return !s.isReusable(file, issuer, now) })
 		maps.Copy(reusable, candidates)
 	}
 	s.signed = objectSet{}
@@ -182,6 +180,11 @@ func (s *roaSigner) signObjects(ctx context.Context, issuer *rpki.Issuer, conten
 		s.signed[content.name] = file
 	}
 	return nil
+}
+
+// isReusable reports whether a signed object needs no replacement.
+func (p *Publisher) isReusable(file object, issuer *rpki.Issuer, now time.Time) bool {
+	return file.isIssuedBy(issuer) && file.certificate.NotAfter.Sub(now) > roaRenewalMargin && !p.IsPremature(file.certificate)
 }
 
 func (s *roaSigner) signObject(issuer *rpki.Issuer, content roaContent, now time.Time) (object, error) {

@@ -102,11 +102,12 @@ func (p *Publisher) waitForReplacementROAs(ctx context.Context) *roaUpdate {
 
 func isQuotaError(err error) bool { return httpapi.GetStatus(err) == http.StatusTooManyRequests }
 
-// omitNewCertificates returns desired without the certificates that the point lacks, so that their refusal delays no
+// omitNewCertificates returns desired without the certificates and ASPAs that the point lacks, so that their refusal delays no
 // revocation, manifest or ROA. It returns nil if there are none, or if desired has no AcknowledgePartial.
 func (p *Publisher) omitNewCertificates(desired *Desired) *Desired {
 	published := p.point.Load().objects
 	partial := &Desired{Certificates: map[string][]byte{}, RevokedSerials: desired.RevokedSerials}
+	partial.ASPAs = p.selectPublishedASPAs(desired.ASPAs)
 	var refusedNames []string
 	for name, content := range desired.Certificates {
 		if published[name].certificate == nil {
@@ -115,7 +116,7 @@ func (p *Publisher) omitNewCertificates(desired *Desired) *Desired {
 			partial.Certificates[name] = content
 		}
 	}
-	if len(refusedNames) == 0 || desired.AcknowledgePartial == nil {
+	if len(refusedNames) == 0 && len(partial.ASPAs) == len(desired.ASPAs) || desired.AcknowledgePartial == nil {
 		return nil
 	}
 	partial.Acknowledge = func(ctx context.Context, position model.Position) {

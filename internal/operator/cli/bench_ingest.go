@@ -32,6 +32,7 @@ func newBenchIngestCommand() *cobra.Command {
 	flags.StringVar(&options.Only, "only", "", "run only the `WORKLOAD` signed, aged or unsigned")
 	flags.BoolVar(&options.IsMerged, "merged", false, mergedFlagUsage)
 	flags.BoolVar(&options.ROAs, "roas", false, "validate origins against a ROA for every prefix")
+	flags.BoolVar(&options.ASPAs, "aspas", false, "verify paths against 80,000 ASPAs, and then time their changes")
 	flags.StringVar(&options.BIRDPath, "bird", "", "also give the unsigned workload to the BIRD 2 executable at `PATH`")
 	return command
 }
@@ -39,10 +40,15 @@ func newBenchIngestCommand() *cobra.Command {
 func formatIngestResult(output *textOutput, result *routerbench.IngestResult) {
 	output.addLine("Seed %d, %d routes, backend %s.", result.Seed, result.RouteCount, result.Backend)
 	output.addRow("WORKLOAD", "SECONDS", "CPU SECONDS", "ROUTES/CPU SECOND", "RSS", "BYTES/ROUTE")
+	var aspaLines []string
 	addMeasurement := func(name string, m routerbench.Measurement) {
 		if m.Seconds > 0 {
 			output.addRow(name, fmt.Sprintf("%.2f", m.Seconds), fmt.Sprintf("%.2f", m.CPUSeconds), int(m.RoutesPerCPUSecond),
 				lab.FormatBytes(m.RSSBytes), int(m.BytesPerRoute))
+		}
+		if times := m.ASPA; times.RejectedCount > 0 {
+			aspaLines = append(aspaLines, fmt.Sprintf("%s: %d routes are withdrawn %.2f s after one ASPA changes, and %.2f s after all arrive.",
+				name, times.RejectedCount, times.ChangeSeconds, times.LoadSeconds))
 		}
 	}
 	addMeasurement("signed", result.Signed)
@@ -50,6 +56,9 @@ func formatIngestResult(output *textOutput, result *routerbench.IngestResult) {
 	addMeasurement("aged, packed", result.AgedPacked)
 	addMeasurement("unsigned", result.Unsigned)
 	addMeasurement("unsigned, BIRD", result.BIRD)
+	for _, line := range aspaLines {
+		output.addLine("%s", line)
+	}
 	if result.Signed.Seconds > 0 {
 		output.addLine("Signed ingest is %.1fx the crypto/ecdsa ceiling of %.0f routes per CPU second.",
 			result.Signed.RoutesPerCPUSecond/result.StdlibCeiling, result.StdlibCeiling)

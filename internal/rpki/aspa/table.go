@@ -24,6 +24,28 @@ type Record struct {
 	Providers []uint32 `json:"providers"`
 }
 
+// NewRecord returns a record with a sorted copy of providers, without duplicates.
+func NewRecord(customer uint32, providers []uint32) Record {
+	return Record{customer, slices.Compact(slices.Sorted(slices.Values(providers)))}
+}
+
+// AddProviders returns the union of r and providers. It has AS 0 only if it has nothing else.
+func (r Record) AddProviders(providers []uint32) Record {
+	union := NewRecord(r.Customer, slices.Concat(r.Providers, providers))
+	if len(union.Providers) > 1 && union.Providers[0] == 0 {
+		union.Providers = union.Providers[1:]
+	}
+	return union
+}
+
+// RemoveProviders returns r without providers, which must be sorted.
+func (r Record) RemoveProviders(providers []uint32) Record {
+	return Record{r.Customer, slices.DeleteFunc(slices.Clone(r.Providers), func(asn uint32) bool {
+		_, isFound := slices.BinarySearch(providers, asn)
+		return isFound
+	})}
+}
+
 // Validate checks the constraints of the profile and MaxProviderCount.
 func (r Record) Validate() error {
 	if len(r.Providers) > MaxProviderCount {
@@ -82,11 +104,12 @@ func NewTable(records []Record) *Table {
 	var merged []Record
 	for start := 0; start < len(sorted); {
 		record, end := sorted[start], start+1
-		for end < len(sorted) && sorted[end].Customer == record.Customer {
-			end++
+		var further []uint32
+		for ; end < len(sorted) && sorted[end].Customer == record.Customer; end++ {
+			further = append(further, sorted[end].Providers...)
 		}
-		if end > start+1 {
-			record.Providers = mergeProviders(sorted[start:end])
+		if len(further) > 0 {
+			record = record.AddProviders(further)
 		}
 		if len(record.Providers) <= MaxProviderCount {
 			merged = append(merged, record)
@@ -94,17 +117,6 @@ func NewTable(records []Record) *Table {
 		start = end
 	}
 	return indexRecords(merged)
-}
-
-func mergeProviders(records []Record) (providers []uint32) {
-	for _, record := range records {
-		providers = append(providers, record.Providers...)
-	}
-	slices.Sort(providers)
-	if providers = slices.Compact(providers); len(providers) > 1 && providers[0] == 0 {
-		return providers[1:]
-	}
-	return providers
 }
 
 func indexRecords(sorted []Record) *Table {

@@ -32,6 +32,8 @@ type IngestOptions struct {
 	IsMerged bool
 	// ROAs makes the router validate each origin against a ROA for its prefix.
 	ROAs bool
+	// ASPAs makes the router verify each path, and adds Measurement.ASPA.
+	ASPAs bool
 	// BIRDPath is a BIRD 2 executable that also gets the unsigned workload.
 	BIRDPath string
 }
@@ -45,7 +47,8 @@ type Measurement struct {
 	RSSBytes     int64 `json:"rss_bytes"`
 	IdleRSSBytes int64 `json:"idle_rss_bytes"`
 	// BytesPerRoute is RSSBytes divided by the number of routes.
-	BytesPerRoute float64 `json:"bytes_per_route"`
+	BytesPerRoute float64   `json:"bytes_per_route"`
+	ASPA          ASPATimes `json:"aspa,omitzero"`
 }
 
 // IngestResult holds the measurements of all workloads.
@@ -147,11 +150,18 @@ func measureRouter(ctx context.Context, w *workload, configure configureFunc) (M
 	defer func() { _ = os.RemoveAll(directory) }()
 	bed := newTestbed(ctx, directory, w)
 	measurement, err := bed.measureTransfer(configure)
+	var chunks [][]byte
+	if err == nil && w.options.ASPAs && bed.cache != nil {
+		chunks, _ = bed.sink.takeOutput()
+		measurement.ASPA, err = bed.measureASPAChanges()
+	}
 	bed.stop()
 	if err != nil {
 		return Measurement{}, err
 	}
-	chunks, _ := bed.sink.takeOutput()
+	if chunks == nil {
+		chunks, _ = bed.sink.takeOutput()
+	}
 	return measurement, w.checkOutput(ctx, sinkASN, chunks)
 }
 

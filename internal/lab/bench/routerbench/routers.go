@@ -29,8 +29,11 @@ func configurePathseal(t *testbed) ([]string, error) {
 	var data *rtr.Data
 	if w.options.ROAs {
 		data = w.buildCacheData(w.listROAs(1))
-	} else if w.isSigned() {
+	} else if w.isSigned() || w.options.ASPAs {
 		data = w.buildCacheData(nil)
+	}
+	if w.options.ASPAs {
+		data.ASPAs = w.buildASPAs()
 	}
 	return t.writeRouterConfig(data, buildPeerConfig(t.feederHost, feederASN, router.RoleCustomer),
 		buildPeerConfig(t.sinkHost, sinkASN, router.RoleCustomer))

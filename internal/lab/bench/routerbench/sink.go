@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
@@ -24,8 +25,10 @@ type sink struct {
 	expectedCount int
 	// storesMessages keeps the messages, so that they can be checked after the measurement.
 	storesMessages bool
-	update         bgp.Update
-	packedMessage  packed.Message
+	// countsWithdrawals is set by expectChanges.
+	countsWithdrawals atomic.Bool
+	update            bgp.Update
+	packedMessage     packed.Message
 
 	mutex                 sync.Mutex
 	chunks                [][]byte
@@ -49,14 +52,23 @@ func (s *sink) takeOutput() (chunks [][]byte, byteCount int) {
 	return chunks, byteCount
 }
 
+// expectChanges starts to count announcements and withdrawals, of which there must be count.
+func (s *sink) expectChanges(count int) {
+	s.takeOutput()
+	s.countsWithdrawals.Store(true)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.expectedCount = count
+}
+
 func (s *sink) countRoutes(message bgp.Message) (count int, err error) {
 	switch {
 	case message.Type == bgp.TypeUpdate:
 		err = bgp.ParseUpdate(message.Body, encoding, &s.update)
-		if err == nil && len(s.update.Withdrawn) > 0 {
+		if err == nil && len(s.update.Withdrawn) > 0 && !s.countsWithdrawals.Load() {
 			err = fmt.Errorf("the sink received a withdrawal or a malformed UPDATE for %s", s.update.Withdrawn[0])
 		}
-		count = len(s.update.Announced[bgp.IPv4])
+		count = len(s.update.Announced[bgp.IPv4]) + len(s.update.Withdrawn)
 	case message.Subtype == bgpsec.SubtypeResign:
 		err = bgpsec.ParseResigns(message.Body, func(*bgpsec.Resign) { count++ })
 	case message.Subtype == packed.SubtypeRoutes:
