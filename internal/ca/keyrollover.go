@@ -112,6 +112,9 @@ func (k *keyRollover) runStep(ctx context.Context) error {
 		return err
 	}
 	saveErr := k.keys.saveIssuer()
+	if err := k.keys.saveRenewedCertificate(); err != nil { // The CA issues under the published one in any case.
+		k.Daemon.Logger.Debug("certificate_file is not replaced with its renewal", "error", err)
+	}
 	k.writeMutex.Lock()
 	defer k.writeMutex.Unlock()
 	state := k.keys.getState()

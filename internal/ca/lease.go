@@ -121,7 +121,7 @@ func (n *Node) runStandby(ctx context.Context) error {
 		}
 		tasks = append(tasks, roleTasks...)
 	}
-	tasks = append(tasks, n.holdFederationLog, n.watchKeyStore)
+	tasks = append(tasks, n.renewMembership, n.holdFederationLog, n.watchKeyStore)
 	if n.role.RunStandby != nil {
 		tasks = append(tasks, func(ctx context.Context) error { return n.role.RunStandby(ctx, n) })
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/node/daemon"
 )
 
@@ -17,8 +18,11 @@ const (
 	alarmPublicationStateNotSaved = "publication_state_not_saved"
 )
 
-// CertificateAlarmMargin is how long before a CA certificate's expiry its alarm is raised.
-const CertificateAlarmMargin = 60 * day
+// ComputeAlarmMargin returns how long before the expiry of a CA certificate its alarm is raised: 60 days, or a sixth of a short lifetime.
+func ComputeAlarmMargin(notBefore, notAfter time.Time) time.Duration {
+	backdating := notBefore.Sub(publisher.ComputeValidity(notBefore, 0).NotBefore)
+	return min((notAfter.Sub(notBefore)-backdating)/6, 60*day)
+}
 
 func (n *Node) registerMetrics() {
 	n.Daemon.AddGauge("pathseal_ca_manifest_expiry_timestamp_seconds", "When the published manifest expires, or 0 if unknown.",
@@ -43,7 +47,8 @@ func (n *Node) watchExpiry(ctx context.Context) error {
 		SetErrorAlarm(n.Daemon.Alarms, alarmClockAhead, daemon.SeverityCritical, n.Publisher.CheckClock())
 		n.Daemon.Alarms.CheckClock(n.Repository.EstimateTime())
 		n.setExpiryAlarm(alarmManifestExpiring, "the published manifest", n.getManifestExpiry(), 4*reissueInterval)
-		n.setExpiryAlarm(alarmCertificateExpiring, "the CA certificate", n.GetIssuer().Certificate.NotAfter.Unix(), CertificateAlarmMargin)
+		own := n.GetIssuer().Certificate
+		n.setExpiryAlarm(alarmCertificateExpiring, "the CA certificate", own.NotAfter.Unix(), ComputeAlarmMargin(own.NotBefore, own.NotAfter))
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

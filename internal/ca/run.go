@@ -146,6 +146,7 @@ func (n *Node) runRole(ctx context.Context) (err error) {
 		return err
 	}
 	n.openKeyRollover()
+	n.Daemon.SendRenewal = n.sendOwnRenewal
 	if n.Lease.GetStatus().State == api.LeaseStandby {
 		return n.runStandby(ctx)
 	}
@@ -187,7 +188,7 @@ func (n *Node) RunTasks(ctx context.Context, recoverOwner publisher.RecoverFunc,
 		return err
 	}
 	runPublisher := func(ctx context.Context) error { return n.Publisher.Run(ctx, n.Lease.WaitForLease, recoverAndConfirm) }
-	tasks = append(tasks, n.followLedger, n.holdFederationLog, n.watchExpiry, n.watchKeyStore)
+	tasks = append(tasks, n.followLedger, n.holdFederationLog, n.watchExpiry, n.renewMembership, n.watchKeyStore)
 	return n.Daemon.Run(ctx, append(tasks, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations, runPublisher)...)
 }
 

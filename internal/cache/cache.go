@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/node/failover"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/renewal"
 	"pathseal.example/pathseal/internal/report"
 	"pathseal.example/pathseal/internal/revocation/feed"
 	"pathseal.example/pathseal/internal/rpki"
@@ -64,9 +65,10 @@ func runCache(ctx context.Context, configPath string, discardingSync DiscardingS
 		return err
 	}
 	sessionLimit := node.Descriptors.Reserve(rtr.MaxSessionCount, 2) // One is for each of listen and tcp_listen.
+	node.SendRenewal = renewal.SendToServers(node.Credentials, settings.Repository)
 	server = rtr.NewServer(rtr.ServerOptions{
 		Cycle: cycle, SessionID: sessionID, FirstSerial: rand.Uint32(), Credentials: node.Credentials, SessionLimit: sessionLimit,
-		OnReport: forwarder.Submit, OnRefreshRequest: func() { reader.requestRead() }, Logger: node.Logger,
+		OnReport: forwarder.Submit, OnRefreshRequest: func() { reader.requestRead() }, ForwardRenewal: node.SendRenewal, Logger: node.Logger,
 	})
 	records, err := openRevocationStore(filepath.Join(settings.DataDirectory.String(), revocationFileName))
 	if err != nil {

@@ -84,7 +84,7 @@ func (p *plan) writeFiles(ctx context.Context, reporter *progress.Reporter) erro
 	}
 	members := map[uint32]*identity.Authority{}
 	for _, network := range p.topology.Networks { // The root records each member before it is saved.
-		if members[network.ASN], err = root.CreateMember(network.ASN); err != nil {
+		if members[network.ASN], err = root.CreateMemberWithTerms(network.ASN, p.selectTerms(network.ASN)); err != nil {
 			return err
 		}
 	}
@@ -148,11 +148,24 @@ func (p *plan) writeNetwork(member *identity.Authority, trustAnchor *anchor.Trus
 	if err != nil {
 		return err
 	}
-	certificate, err := trustAnchor.CertifyMember(anchor.Projection{}, request, asn, listPrefixes(network))
+	admission := anchor.Admission{ASN: asn, Prefixes: new(listPrefixes(network)), AdditionalASNs: new([]uint32)}
+	admission.Lifetime = p.selectTerms(asn).Lifetime
+	if admission.Key, err = anchor.ParseMemberRequest(request, asn); err != nil {
+		return err
+	}
+	certificate, err := trustAnchor.QueueCertification(anchor.Projection{}, admission)
 	if err != nil {
 		return err
 	}
 	return ca.InstallCertificate(keyFile, p.resolveNetworkFile(asn, ca.CertificateFileName), certificate)
+}
+
+// selectTerms returns the default terms for a network that has no CA to renew its certificates.
+func (p *plan) selectTerms(asn uint32) (terms identity.Terms) {
+	if asn == identity.FederationASN || p.hasCA(asn) {
+		terms.Lifetime = p.options.CertificateLifetime
+	}
+	return terms
 }
 
 func (p *plan) hasCA(asn uint32) bool {
@@ -170,7 +183,15 @@ func (p *plan) writeNodes(authority *identity.Authority) error {
 	for _, node := range m.FilterNodes(func(node *inventory.Node) bool { return node.ASN == asn }) {
 		configPath := m.ResolvePath(node.ConfigFile)
 		tlsDirectory := filepath.Join(filepath.Dir(configPath), tlsDirectoryName)
-		if _, err := authority.IssueFiles(tlsDirectory, node.Role, node.Name, node.Host); err != nil {
+		request := identity.LeafRequest{Role: node.Role, Name: node.Name, Hosts: []string{node.Host}}
+		if node.Role != identity.RoleRouter || node.Signing { // A legacy router has no Pathseal cache to renew through.
+			request.Terms = p.selectTerms(asn)
+		}
+		leaf, err := authority.IssueRequestedLeaf(request)
+		if err != nil {
+			return err
+		}
+		if _, err := leaf.Save(tlsDirectory); err != nil {
 			return err
 		}
 		settings := p.buildConfig(node)

@@ -9,6 +9,7 @@ import (
 
 	"pathseal.example/pathseal/internal/lab/topology"
 	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/progress"
 	"pathseal.example/pathseal/internal/router"
 )
@@ -48,7 +49,9 @@ type InitOptions struct {
 	Push        bool
 	HoldTime    time.Duration
 	KeyLifetime time.Duration
-	ROAs        *bool
+	// CertificateLifetime is that of the memberships and of the nodes' TLS certificates.
+	CertificateLifetime time.Duration
+	ROAs                *bool
 	// RouteReflectors replaces the full iBGP mesh of each network with two reflectors.
 	RouteReflectors bool
 	// StandbyCAs gives each network that has a CA a second one.
@@ -68,6 +71,9 @@ type InitOptions struct {
 }
 
 func (o *InitOptions) validateSettings() error {
+	if err := (identity.Terms{Lifetime: o.CertificateLifetime}).Validate(); err != nil {
+		return config.InputErrorf("--certificate-lifetime: %w", err)
+	}
 	switch {
 	case o.DialCAs && o.Lightweight:
 		return config.InputErrorf("lightweight routers cannot dial their CAs")

@@ -120,7 +120,7 @@ func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) 
 		return response, err
 	}
 	response = result.describeLease(asn, result.getPublisher(asn).Lease, input)
-	response.CertificatesHash = certificatesHash
+	response.CertificatesHash, response.HasRenewalRequests = certificatesHash, !s.renewals.GetLatestSubmission(asn).IsZero()
 	if response.Granted {
 		err = response.Lease.Sign(s.replica.process.Credentials)
 	}

@@ -54,12 +54,22 @@ func convertSeconds(seconds float64) time.Duration {
 // readAfterLongPoll is readConfirmed once hasNews accepts a state, or wait has passed. It ends early on a replica
 // that has lost its quorum, so that the client moves to another.
 func (r *replica) readAfterLongPoll(ctx context.Context, wait time.Duration, hasNews func(*state) bool) (*replicaView, error) {
+	return r.readAfterWatch(ctx, wait, hasNews, func() <-chan struct{} { return nil })
+}
+
+// readAfterWatch is readAfterLongPoll for a hasNews that also depends on something outside the state, whose changes watch reports.
+func (r *replica) readAfterWatch(
+	ctx context.Context, wait time.Duration, hasNews func(*state) bool, watch func() <-chan struct{},
+) (*replicaView, error) {
+	changed := watch()
 	timeout := time.NewTimer(min(wait, rrdp.MaxWait))
 	defer timeout.Stop()
 	read := &sharedRead{}
 	for view := r.view.Load(); wait > 0 && hasLeader(view) && !hasNews(view.state); view = r.view.Load() {
 		select {
 		case <-view.replaced:
+		case <-changed:
+			changed = watch()
 		case <-timeout.C:
 			read = r.joinSharedRead()
 		case <-read.done:

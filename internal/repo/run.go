@@ -9,7 +9,9 @@ import (
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/renewal"
 	"pathseal.example/pathseal/internal/report"
+	"pathseal.example/pathseal/internal/revocation"
 )
 
 // Run runs the replica that the file at configPath describes until ctx ends or a signal stops it.
@@ -34,6 +36,13 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 	process := r.process
 	r.registerRoutes(process.Mux)
 	r.registerMetrics()
+	process.SendRenewal = func(ctx context.Context, request identity.RenewalRequest) (api.RenewalAnswer, error) {
+		var addresses []string
+		for _, replica := range *r.transport.replicas.Load() {
+			addresses = append(addresses, replica.Address)
+		}
+		return renewal.SendToServers(process.Credentials, addresses)(ctx, request)
+	}
 	process.SetReadyFunc(func() bool { return hasLeader(r.view.Load()) })
 	process.SetReloadHook(func() error {
 		reloaded, err := LoadConfig(configPath)
@@ -53,6 +62,9 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 
 func (r *replica) registerRoutes(mux *httpapi.Mux) {
 	mux.IsShared = true
+	mux.MarkQueries(api.PathLedgerEntries, api.PathLedgerSummary, api.PathLogRead, api.PathOrderProgress, api.PathArchiveIndex,
+		api.PathMemberWatch, revocation.PathBatch)
+	mux.MarkRoutine(append([]string{pathMessages, pathReportStream, api.PathLease, api.PathTLSRenewal}, report.Paths...)...)
 	r.registerClockRoute(mux)
 	registerRRDPRoutes(mux, r)
 	registerWriteRoutes(mux, r)

@@ -15,7 +15,7 @@ func (s *writeServer) registerAnchorRoutes(mux *httpapi.Mux) {
 	httpapi.HandleQuery(mux, "GET "+api.PathMemberObjects+"{asn}", httpapi.AllowFederation(identity.RoleCA), s.readMemberObjects)
 	httpapi.HandleQuery(mux, "GET "+api.PathMemberEnrolments+"{asn}", httpapi.AllowFederation(identity.RoleOperator), s.listMemberEnrolments)
 	httpapi.HandleQuery(mux, "GET "+api.PathFederationClients, httpapi.AllowFederation(identity.RoleOperator),
-		func(*http.Request) ([]identity.FederationClient, error) {
+		func(*http.Request) ([]identity.CertificateRecord, error) {
 			return s.replica.process.Credentials.ListFederationClients(), nil
 		})
 }

@@ -50,13 +50,13 @@ func (s *writeServer) watchMembers(request *http.Request, watch api.MemberWatch)
 	for asn := range watch.Versions.IterateVersions() {
 		defer s.replica.presence.trackRead(request.Context(), asn)()
 	}
-	view, err := s.replica.readAfterLongPoll(request.Context(), convertSeconds(watch.WaitSeconds), func(current *state) bool {
+	view, err := s.replica.readAfterWatch(request.Context(), convertSeconds(watch.WaitSeconds), func(current *state) bool {
 		changes, err := s.listMemberChanges(current, watch)
 		// A standby watches no member, but states the ledger's position to operators.
 		isLedgerNews := len(watch.Versions) == 0 && changes.LedgerPosition != watch.LedgerPosition
 		watch.LedgerPosition = selectReadPosition(watch, changes)
 		return err != nil || len(changes.Versions) > 0 || changes.TrustHash != watch.TrustHash || isLedgerNews
-	})
+	}, s.renewals.WatchSubmissions)
 	if err != nil {
 		return api.MemberChanges{}, err
 	}
@@ -98,6 +98,7 @@ func (s *writeServer) listMemberChanges(current *state, watch api.MemberWatch) (
 		for _, certificate := range listRawCertificates(issuers[asn]) {
 			input = append(input, certificate[max(0, len(certificate)-signatureTailBytes):]...)
 		}
+		input = binary.AppendVarint(input, s.renewals.GetLatestSubmission(asn).UnixMilli()) // The CA's lease request then finds the queue.
 		hash.Reset()
 		_, _ = hash.Write(input) // Writing to a hash cannot fail.
 		if version := hash.Sum64() | 1; version != known || affectsAll || isNamed[asn] {

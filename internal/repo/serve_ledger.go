@@ -26,8 +26,8 @@ const maxLedgerQueryBytes = 4 << 10
 
 func (s *writeServer) registerLedgerRoutes(mux *httpapi.Mux) {
 	r := s.replica
-	rule := httpapi.AllowAnyNetwork(identity.RoleCA, identity.RoleOperator)
-	httpapi.HandleJSON(mux, "POST "+api.PathLedgerAppend, rule, s.appendEntries)
+	rule := httpapi.AllowAnyNetwork(identity.RoleCA, identity.RoleOperator, identity.RoleViewer)
+	httpapi.HandleJSON(mux, "POST "+api.PathLedgerAppend, httpapi.AllowAnyNetwork(identity.RoleCA, identity.RoleOperator), s.appendEntries)
 	httpapi.HandleJSON(mux, "POST "+api.PathLedgerPush, httpapi.AllowAnyNetwork(identity.RoleCA), s.pushEntries)
 	httpapi.HandleJSON(mux, "POST "+api.PathLedgerEntries, rule, r.readLedgerPage)
 	mux.Handle("POST "+api.PathLedgerSummary, rule, errorHandler(r.serveLedgerSummary))

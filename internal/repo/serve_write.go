@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/renewal"
 	"pathseal.example/pathseal/internal/report"
 )
 
@@ -57,6 +58,7 @@ type writeServer struct {
 	removalBarriers sync.Map
 	// unpreparedRemovals maps an ASN to the last removalCheck that found a shared ROA.
 	unpreparedRemovals          sync.Map
+	renewals                    renewal.Queue
 	largeQueryMutex             sync.Mutex
 	acceptedCount, refusedCount atomic.Uint64
 }
@@ -76,6 +78,7 @@ func registerWriteRoutes(mux *httpapi.Mux, r *replica) {
 	server.registerTrustRoutes(mux)
 	server.registerLedgerRoutes(mux)
 	server.registerLogRoutes(mux)
+	server.registerRenewalRoutes(mux)
 	r.registerArchiveRoutes(mux)
 	r.reports.ListASNs = server.listMemberASNs
 	r.process.AddCounter("pathseal_repo_queries_accepted_total", "Publication queries that succeeded.",

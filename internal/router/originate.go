@@ -89,7 +89,9 @@ func indexPrependCounts(originations []api.Origination) map[bgp.Prefix]uint8 {
 	return counts
 }
 
-func (r *router) handleOriginate(_ *http.Request, originations []api.Origination) (struct{}, error) {
+func (r *router) handleOriginate(request *http.Request, originations []api.Origination) (struct{}, error) {
+	const maxLoggedCount = 16
+	httpapi.DescribeWrite(request, "prefix_count", len(originations), "prefixes", originations[:min(len(originations), maxLoggedCount)])
 	for _, origination := range originations {
 		if err := policy.ValidatePrefix(origination.Prefix); err != nil {
 			return struct{}{}, httpapi.Errorf(http.StatusBadRequest, "%v", err)

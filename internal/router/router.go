@@ -127,6 +127,7 @@ func Run(ctx context.Context, configPath string) error {
 	r.registerAPI()
 	r.registerMetrics()
 	process.SetReloadHook(r.reloadConfig)
+	process.SendRenewal = r.sendRenewal
 	tasks := []func(context.Context) error{r.runSpeaker, r.views.followViews, r.monitorView, r.followKernel, r.monitorRouting,
 		r.saveIdlePeers, r.saveSessions, r.caDialer.Run, background.ReleaseIdleMemory}
 	tasks = append(tasks, func(ctx context.Context) error {

@@ -30,7 +30,7 @@ const (
 	kindEndedKeyDescribed ledger.Kind = "ended_ca_key_described"     // EndedKey
 	kindOriginsSet        ledger.Kind = "origins_set"                // Origins
 	kindOriginsImported   ledger.Kind = "origins_imported"           // none
-	kindNodeCertified     ledger.Kind = "node_certified"             // identity.FederationClient
+	kindNodeCertified     ledger.Kind = "node_certified"             // identity.CertificateRecord
 	kindAnchorSucceeded   ledger.Kind = "trust_anchor_key_succeeded" // api.Succession
 )
 
@@ -95,12 +95,15 @@ func NewOriginsImport() authority.Event {
 	return authority.Event{Entry: ledger.Entry{Kind: kindOriginsImported}}
 }
 
-// ListNodeEvents returns the events for those of nodes that s lacks.
-func (s State) ListNodeEvents(nodes []identity.FederationClient) (events []authority.Event) {
-	for _, node := range nodes {
-		if index := s.findNode(node); index < 0 || node.IssuedAt.After(s.Nodes[index].IssuedAt) {
-			events = append(events, newEvent(ledger.Entry{Kind: kindNodeCertified}, node))
-		}
+// NewRenewal returns the event that extends the certificates of the member's current enrolment to validity.
+func NewRenewal(asn uint32, member Member, validity Validity, now time.Time) authority.Event {
+	return newEvent(ledger.Entry{Kind: kindRenewed, Member: asn, EnrolmentSKI: member.Enrolment.SKI, OccurredAt: now}, validity)
+}
+
+// ListNodeEvents returns the events for those of records that s lacks.
+func (s State) ListNodeEvents(records []identity.CertificateRecord, now time.Time) (events []authority.Event) {
+	for _, record := range s.Nodes.ListMissing(records, now) {
+		events = append(events, newEvent(ledger.Entry{Kind: kindNodeCertified, OccurredAt: now}, record))
 	}
 	return events
 }

@@ -94,22 +94,13 @@ func (s *State) applyEvents(events []authority.Event) {
 	}
 }
 
-func (s State) findNode(node identity.FederationClient) int {
-	return slices.IndexFunc(s.Nodes, func(known identity.FederationClient) bool {
-		return known.Identity == node.Identity && bytes.Equal(known.IssuerKeyID, node.IssuerKeyID)
-	})
-}
-
 func (s *State) applyFederationEvent(event *authority.Event) {
 	switch event.Kind {
 	case kindOriginsImported:
 		s.AreOriginsImported = true
 	case kindNodeCertified:
-		node, isValid := decodeData[identity.FederationClient](event)
-		if index := s.findNode(node); isValid && index < 0 {
-			s.Nodes = appendCopy(s.Nodes, node)
-		} else if isValid && node.IssuedAt.After(s.Nodes[index].IssuedAt) {
-			s.Nodes = slices.Replace(slices.Clone(s.Nodes), index, index+1, node)
+		if record, isValid := decodeData[identity.CertificateRecord](event); isValid {
+			s.Nodes = s.Nodes.AddRecord(record, event.OccurredAt)
 		}
 	case kindAnchorSucceeded:
 		if succession, isValid := decodeData[api.Succession](event); isValid && !s.hasSuccession(succession) {

@@ -5,6 +5,8 @@ package federation
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -20,8 +22,8 @@ import (
 // All its times are on the repository's clock.
 type State struct {
 	Members map[uint32]Member `json:"members,omitempty"`
-	// Nodes has the latest TLS certificate, under each root, of the federation's caches, replicas and CAs.
-	Nodes []identity.FederationClient `json:"nodes,omitempty"`
+	// Nodes describes the TLS certificates of the federation's own nodes and operators.
+	Nodes identity.Inventory `json:"nodes,omitempty"`
 	// Successions holds the replacements of the trust anchor's own key, in order.
 	Successions []api.Succession `json:"successions,omitempty"`
 	// AreOriginsImported means that Member.Origins accounts for the copies that an earlier release has published.
@@ -174,6 +176,20 @@ func (m Member) HasTLSKey(key TLSKey) bool { return slices.ContainsFunc(m.TLSKey
 // IsTLSKeyRevoked reports whether key is a revoked TLS authority of the member.
 func (m Member) IsTLSKeyRevoked(key TLSKey) bool {
 	return slices.ContainsFunc(m.RevokedTLSKeys, func(revoked RevokedTLSKey) bool { return key.isEqual(revoked.Key) })
+}
+
+// CheckRenewal returns an error unless the holder of the TLS authority key may extend the membership at now.
+// A member without a recorded TLS authority is from an earlier release.
+func (m Member) CheckRenewal(key TLSKey, now time.Time) error {
+	switch {
+	case !m.IsCertified() || m.IsTLSKeyRevoked(key):
+		return errors.New("the membership is revoked")
+	case len(m.TLSKeys) > 0 && !m.HasTLSKey(key):
+		return errors.New("the member has another TLS authority")
+	case now.After(m.Enrolment.Validity.NotAfter):
+		return fmt.Errorf("the membership expired at %s: it needs 'federation renew'", m.Enrolment.Validity.NotAfter.Format(time.RFC3339))
+	}
+	return nil
 }
 
 func (k TLSKey) isEqual(other TLSKey) bool { return bytes.Equal(k, other) }

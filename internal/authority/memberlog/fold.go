@@ -38,6 +38,8 @@ func (s State) ApplyEvents(events []authority.Event) State {
 			}
 		case ledger.KindUnfrozen:
 			s.Freeze = FreezeNone
+		case KindTLSCertificateRecorded:
+			s.TLSCertificates = applyTLSCertificate(s.TLSCertificates, event)
 		case KindCertificateIssued, KindCertificateRevoked:
 			s.Certificates = applyCertificateEvent(s.Certificates, event)
 		}

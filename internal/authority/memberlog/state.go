@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 // Router is what every CA of a member must know about an enrolled router. An external router's commands stay in each
@@ -86,6 +87,8 @@ type State struct {
 	Freeze  Freeze  `json:"freeze,omitempty"`
 	// Certificates is in order of issue.
 	Certificates []Certificate `json:"certificates,omitempty"`
+	// TLSCertificates describes the credentials of the member's nodes and operators.
+	TLSCertificates identity.Inventory `json:"tls_certificates,omitempty"`
 }
 
 // IsFrozen reports whether the schedule is stopped.

@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/rand"
@@ -178,6 +179,8 @@ type Admission struct {
 	// TLSKey and FormerTLSKeys are those of federation.Request.
 	TLSKey        federation.TLSKey
 	FormerTLSKeys []federation.TLSKey
+	// Lifetime is zero for the default.
+	Lifetime time.Duration
 }
 
 func (p Projection) newRequest(asn uint32) federation.Request {
@@ -192,7 +195,8 @@ func (t *TrustAnchor) QueueCertification(known Projection, admission Admission) 
 		return nil, config.InputErrorf("key %s has been revoked; AS%d must create a new one", key.SKI, asn)
 	}
 	request := known.newRequest(asn)
-	validity := publisher.ComputeValidity(request.RequestedAt.Add(t.getClock().Offset).Truncate(time.Second), memberLifetime)
+	issuedAt := request.RequestedAt.Add(t.getClock().Offset).Truncate(time.Second)
+	validity := publisher.ComputeValidity(issuedAt, cmp.Or(admission.Lifetime, memberLifetime))
 	certified := federation.Certification{Key: key.Key, TLSKey: admission.TLSKey, Validity: federation.Validity(validity)}
 	if admission.Prefixes != nil {
 		prefixes := listPrefixes(rpki.NewResources(nil, *admission.Prefixes))

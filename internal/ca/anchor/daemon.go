@@ -92,7 +92,10 @@ func runAnchor(ctx context.Context, n *ca.Node) error {
 		_, invalid := a.directory.readOutbox(a.keys.stored.Certificate)
 		return invalid.joinErrors("")
 	})
-	return a.RunTasks(ctx, a.recoverMembers, a.followState, a.watchRollovers, a.watchRemovals, newOriginKeeper(a).mirrorRepository)
+	tlsService := a.OpenTLSService(a)
+	tlsService.RenewMembership = a.renewMembership
+	return a.RunTasks(ctx, a.recoverMembers, a.followState, a.watchRollovers, a.watchRemovals, newOriginKeeper(a).mirrorRepository,
+		tlsService.Run)
 }
 
 func runStandby(ctx context.Context, n *ca.Node) error {
@@ -198,13 +201,13 @@ func (a *anchorDaemon) commitInputs(ctx context.Context, queued []queuedRequest)
 	if err := a.commitSeed(ctx); err != nil {
 		return err
 	}
-	var nodes []identity.FederationClient
+	var nodes []identity.CertificateRecord
 	if root, err := identity.LoadAuthority(a.getAuthorityDirectory()); err == nil { // tls_revocation_pending reports an invalid file.
-		nodes = root.ListIssuedClients()
+		nodes = root.ListLeafRecords()
 	}
 	successions, _ := a.directory.loadSuccessions() // synchronizeTrust reports an invalid file.
 	_, err := a.commitEvents(ctx, func(state federation.State) []authority.Event {
-		return slices.Concat(state.ListLedgerEvents(a.Ledger.GetView().State), state.ListNodeEvents(nodes),
+		return slices.Concat(state.ListLedgerEvents(a.Ledger.GetView().State), state.ListNodeEvents(nodes, a.getClock().Now),
 			state.ListSuccessionEvents(successions...), a.signKeyRevocations(state))
 	})
 	if err != nil {
@@ -244,10 +247,10 @@ func (a *anchorDaemon) publishState(ctx context.Context) error {
 	a.updateRemovalAlarm()
 	a.SetListAlarm(alarmCertificateMissing, "the certificates of these members have expired, or a recovery has lost their replacement; "+
 		"certify them again", formatASNs(slices.Compact(withheldASNs)))
-	a.SetListAlarm(alarmMemberExpiring, "member certificates expire within 60 days",
+	a.SetListAlarm(alarmMemberExpiring, "the certificates of these members expire soon, and their CAs have not renewed them",
 		formatASNs(slices.DeleteFunc(state.ListASNs(), func(asn uint32) bool {
-			member := state.Members[asn]
-			return !member.IsCertified() || time.Until(member.Enrolment.Validity.NotAfter) >= ca.CertificateAlarmMargin
+			validity := state.Members[asn].Enrolment.Validity
+			return !state.Members[asn].IsCertified() || time.Until(validity.NotAfter) >= ca.ComputeAlarmMargin(validity.NotBefore, validity.NotAfter)
 		})))
 	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/rpki"
@@ -16,7 +17,7 @@ import (
 
 const (
 	day            = 24 * time.Hour
-	memberLifetime = 548 * day
+	memberLifetime = tlsauthority.DefaultMemberLifetime
 
 	// MaxMemberASNCount limits the ASNs of one member.
 	MaxMemberASNCount = 64

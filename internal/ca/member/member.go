@@ -137,7 +137,7 @@ func runMember(ctx context.Context, n *ca.Node) error {
 		return m.gates.runQueries(ctx, m.applyEvidence)
 	}
 	tasks := append(m.log.listTasks(), m.runEventLoop, m.watchDecisions, m.log.runCommits, m.runRevocations, m.importHistory, watchGates)
-	err = n.RunTasks(ctx, m.recoverRouters, append(tasks, m.connections.Run)...)
+	err = n.RunTasks(ctx, m.recoverRouters, append(tasks, m.connections.Run, m.openTLSService().Run)...)
 	m.saver.waitForSaves()
 	return errors.Join(err, m.events.file.Close())
 }

@@ -5,6 +5,7 @@ package tlsauthority
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -31,6 +32,28 @@ func GetTrustFile(directory string) string { return identity.NewFiles(directory)
 // Update applies update to the TLS authority in directory under a lock,
 // so that concurrent processes lose no record, and saves it if update succeeds.
 func Update(ctx context.Context, directory string, update func(*identity.Authority) error) error {
+	return updateLocked(ctx, directory, func(authority *identity.Authority) error {
+		if err := VisitTrustFiles(directory, authority.ImportRevocations); err != nil {
+			return err
+		}
+		if err := update(authority); err != nil {
+			return err
+		}
+		return Save(directory, authority)
+	})
+}
+
+// updateFile is Update for a change that leaves the trust file alone, which an operator may just have replaced.
+func updateFile(ctx context.Context, directory string, update func(*identity.Authority) error) error {
+	return updateLocked(ctx, directory, func(authority *identity.Authority) error {
+		if err := update(authority); err != nil {
+			return err
+		}
+		return authority.Save(directory)
+	})
+}
+
+func updateLocked(ctx context.Context, directory string, update func(*identity.Authority) error) error {
 	if _, err := os.Stat(directory); err != nil {
 		return config.NewFileError(directory, err)
 	}
@@ -46,13 +69,18 @@ func Update(ctx context.Context, directory string, update func(*identity.Authori
 	if err != nil {
 		return err
 	}
-	if err := VisitTrustFiles(directory, authority.ImportRevocations); err != nil {
-		return err
+	return update(authority)
+}
+
+// loadAuthority returns the certified authority in directory, with the revocations of its files and of the trust update.
+func loadAuthority(directory string, update []byte) (*identity.Authority, error) {
+	authority, err := identity.LoadAuthority(directory)
+	if err != nil {
+		return nil, err
+	} else if !authority.IsCertified() {
+		return nil, fmt.Errorf("the TLS authority in %s has no certificate from the federation yet", directory)
 	}
-	if err := update(authority); err != nil {
-		return err
-	}
-	return Save(directory, authority)
+	return authority, errors.Join(VisitTrustFiles(directory, authority.ImportRevocations), authority.ImportRevocations(update))
 }
 
 // WaitForLock repeats acquire for up to lockTimeout while another process holds the lock on path.

@@ -26,12 +26,33 @@ type Issuer struct {
 	ReadTrust func(context.Context) (api.Trust, error)
 }
 
+func (i Issuer) readTrust(ctx context.Context) (api.Trust, error) {
+	trust, err := i.ReadTrust(ctx)
+	if err != nil {
+		err = httpapi.Errorf(http.StatusServiceUnavailable, "the repository's TLS revocations cannot be read: %w", err)
+	}
+	return trust, err
+}
+
+// loadConfirmedAuthority returns the authority with every revocation that the repository has acknowledged.
+func (i Issuer) loadConfirmedAuthority(ctx context.Context) (*identity.Authority, error) {
+	trust, err := i.readTrust(ctx)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := loadAuthority(i.Directory, trust.TLSUpdate)
+	if err != nil {
+		return nil, err
+	}
+	return authority, authority.CheckRootNotRetired(trust.TLSUpdate)
+}
+
 // IssueCertificate certifies request.PublicKey, and records the certificate in the directory. The caller must have
 // authorized the request. No earlier revocation of the identity covers the result, and every later one does.
 func (i Issuer) IssueCertificate(ctx context.Context, request identity.LeafRequest) (chain Chain, err error) {
-	trust, err := i.ReadTrust(ctx)
+	trust, err := i.readTrust(ctx)
 	if err != nil {
-		return chain, httpapi.Errorf(http.StatusServiceUnavailable, "the repository's TLS revocations cannot be read: %w", err)
+		return chain, err
 	}
 	err = Update(ctx, i.Directory, func(authority *identity.Authority) error {
 		if err := authority.ImportRevocations(trust.TLSUpdate); err != nil {

@@ -105,6 +105,8 @@ type LeaseResponse struct {
 	CertificatesHash string `json:"certificates_hash"`
 	// TrustHash is the current Trust.Hash.
 	TrustHash string `json:"trust_hash,omitempty"`
+	// HasRenewalRequests means that the replica's PathTLSRenewalQueue has requests for the caller.
+	HasRenewalRequests bool `json:"has_renewal_requests,omitempty"`
 	// ReplicaCount is the number of the repository's replicas.
 	ReplicaCount int `json:"replica_count,omitempty"`
 	// Epoch is the repository's. After a recovery it exceeds that of Lease until the next grant.

@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	expiryWarningPeriod = 30 * 24 * time.Hour
 	// trustUpdateFileName holds, in the data directory, the TLS revocations and roots that the node has received.
 	trustUpdateFileName = "tls-updates.pem"
 	trustFlushTimeout   = 2 * time.Second
@@ -19,10 +18,13 @@ func (d *Daemon) loadTrustUpdates() error {
 	if d.Credentials == nil {
 		return nil
 	}
-	return d.Credentials.PersistTrustUpdates(filepath.Join(d.settings.DataDirectory.String(), trustUpdateFileName))
+	err := d.Credentials.PersistTrustUpdates(filepath.Join(d.settings.DataDirectory.String(), trustUpdateFileName))
+	d.loadRenewal()
+	return err
 }
 
-// startTrustWriter stores the trust updates in a goroutine of its own, so that no revocation waits for the disk.
+// startTrustWriter stores the trust updates and the renewed certificate in a goroutine of its own, so that no revocation
+// waits for the disk.
 // stopWriter waits for a last write, for at most trustFlushTimeout.
 func (d *Daemon) startTrustWriter() (stopWriter func()) {
 	stopping, stopped := make(chan struct{}), make(chan struct{})
@@ -37,6 +39,7 @@ func (d *Daemon) startTrustWriter() (stopWriter func()) {
 				isLast = true
 			}
 			changed = d.watchTrust()
+			d.saveRenewal()
 			if err := d.Credentials.SaveTrustUpdates(); err != nil {
 				d.Logger.Warn("the TLS revocations are not stored", "error", err)
 			}
@@ -72,10 +75,10 @@ func (d *Daemon) checkCredentialExpiry() {
 	if err := d.Credentials.RetainFileRevocations(); err != nil {
 		d.Logger.Warn("the revocations of ca_file are not retained", "error", err)
 	}
-	expiry := d.Credentials.Expiry()
+	schedule := d.Credentials.GetSchedule()
 	revocation := d.Credentials.CheckOwnRevocation()
-	d.Alarms.Set(time.Until(expiry) < expiryWarningPeriod, "tls_certificate_expiring", SeverityWarning,
-		"TLS certificate expires at "+expiry.UTC().Format(time.RFC3339))
+	d.Alarms.Set(schedule.IsExpiring(), "tls_certificate_expiring", SeverityWarning,
+		"TLS certificate expires at "+schedule.ExpiresAt.UTC().Format(time.RFC3339)+d.describeRenewal())
 	reloadError, validityError := d.Credentials.GetReloadError(), d.Credentials.CheckValidity()
 	d.Alarms.Set(reloadError != nil, "tls_files_refused", SeverityWarning,
 		fmt.Sprintf("the previous TLS credentials stay in use until the next start: %v", reloadError))

@@ -27,6 +27,7 @@ import (
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/renewal"
 )
 
 const maxMetricsConnectionCount = 256
@@ -34,16 +35,20 @@ const maxMetricsConnectionCount = 256
 // Daemon is one running node. A role calls New, defers Close, registers its
 // routes and metrics, and calls Run.
 type Daemon struct {
-	Name     string
-	Logger   *slog.Logger
-	Alarms   *Alarms
-	Registry *prometheus.Registry
+	Name   string
+	Logger *slog.Logger
+	// WriteLogger is Logger for the record of who has changed what, which log_level cannot suppress.
+	WriteLogger *slog.Logger
+	Alarms      *Alarms
+	Registry    *prometheus.Registry
 	// Mux serves api_listen. Clients without a certificate reach only public routes.
 	Mux *httpapi.Mux
 	// WrapAPI, if it is set before Run, returns what serves api_listen in place of the arguments.
 	WrapAPI func(*tls.Config, http.Handler) (*tls.Config, http.Handler)
 	// Credentials is nil if the configuration has no [tls] table.
 	Credentials *identity.Credentials
+	// SendRenewal, if it is set before Run, makes the node renew its TLS certificate.
+	SendRenewal renewal.SendFunc
 	// Descriptors limits the connections of all listeners. A role reserves its share before Run.
 	Descriptors httpapi.DescriptorBudget
 
@@ -55,6 +60,9 @@ type Daemon struct {
 	closeOnce       sync.Once
 	ready           atomic.Pointer[func() bool]
 	readyConditions []func() bool
+	// savedRenewal is the content of renewedFileName, and renewalError the result of the last attempt.
+	savedRenewal []byte
+	renewalError atomic.Pointer[error]
 	// serveTenant is set by NewTenant.
 	serveTenant func(context.Context, *Daemon)
 
@@ -102,6 +110,7 @@ func (d *Daemon) initialize(dataDirectory string) {
 	}
 	d.Alarms = NewAlarms(d.Logger)
 	d.Mux = httpapi.NewMux(d.Credentials)
+	d.Mux.WriteLogger = d.WriteLogger
 	if d.role == identity.RoleRouter { // A router reaches no replica, so its CA passes their time on.
 		d.Mux.OnCATime = d.Alarms.CheckClock
 	}
@@ -114,7 +123,10 @@ func (d *Daemon) startLogging(level slog.Level) {
 	// Without a handler for SIGPIPE, the process would end with the reader of its log.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	d.logQueue = newLogQueue(escape.JSONWriter{Output: host.GetStandardError()})
-	d.Logger = slog.New(slog.NewJSONHandler(d.logQueue, &slog.HandlerOptions{Level: level})).With("role", d.role, "node", d.Name)
+	newLogger := func(level slog.Level) *slog.Logger {
+		return slog.New(slog.NewJSONHandler(d.logQueue, &slog.HandlerOptions{Level: level})).With("role", d.role, "node", d.Name)
+	}
+	d.Logger, d.WriteLogger = newLogger(level), newLogger(min(level, slog.LevelInfo))
 	go d.logQueue.run(func(lineCount uint64) {
 		d.Logger.Error("log lines dropped, because standard error blocked or failed", "line_count", lineCount)
 	})
@@ -201,7 +213,7 @@ func (d *Daemon) Run(ctx context.Context, tasks ...func(context.Context) error) 
 		return errors.Join(err, group.Wait())
 	}
 	d.Logger.Info("started", "version", GetVersion(), "pid", os.Getpid(), "api_listen", d.settings.APIListen)
-	startTasks(ctx, group, tasks)
+	startTasks(ctx, group, append(slices.Clip(tasks), d.runRenewals))
 	for ctx.Err() == nil {
 		trustChanged := d.watchTrust()
 		d.checkCredentialExpiry()

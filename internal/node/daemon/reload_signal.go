@@ -50,7 +50,11 @@ func getReloadSignals(ctx context.Context) chan os.Signal {
 // reloadOnSignal gives the result to the sender of the signal, who may be SignalReload, and raises an alarm for any other.
 func (d *Daemon) reloadOnSignal() {
 	var result reloadResult
-	if err := d.reloadConfig(); err != nil {
+	logger := d.WriteLogger.With("actor", "SIGHUP", "request", "reload")
+	if err := d.reloadConfig(); err == nil {
+		logger.Info(httpapi.WriteMessage)
+	} else {
+		logger.Info(httpapi.WriteMessage, "error", err)
 		result.Error = err.Error()
 		d.Alarms.Set(httpapi.GetStatus(err) != http.StatusNotImplemented, alarmReloadRefused, SeverityWarning,
 			"the previous configuration stays in use: "+err.Error())

@@ -19,6 +19,8 @@ const (
 	ReloadPath  = "/v1/reload"
 	MetricsPath = "/metrics"
 	ReadyPath   = "/readyz"
+	// RoutesPath returns the daemon's httpapi.Routes.
+	RoutesPath = "/debug/routes"
 )
 
 // AddGauge exports the result of getValue, called at each scrape, as a gauge.
@@ -70,6 +72,9 @@ func (d *Daemon) registerRoutes() {
 	})
 	httpapi.HandleQuery(d.Mux, "POST "+ReloadPath, operatorOnly, func(*http.Request) (struct{}, error) {
 		return struct{}{}, d.reloadConfig()
+	})
+	httpapi.HandleQuery(d.Mux, "GET "+RoutesPath, httpapi.AllowRead, func(*http.Request) ([]httpapi.Route, error) {
+		return d.Mux.ListRoutes(), nil
 	})
 	d.registerMonitoringRoutes(d.Mux, httpapi.AllowRead)
 }

@@ -21,7 +21,8 @@ func (d *Daemon) NewTenant(credentials *identity.Credentials, dataDirectory stri
 	holder := credentials.Identity()
 	tenant := &Daemon{
 		Name: holder.Name, Logger: d.Logger.With("member", holder.ASN), Credentials: credentials, Registry: prometheus.NewRegistry(),
-		role: holder.Role, settings: Common{Cycle: d.settings.Cycle}, startTime: time.Now(), serveTenant: serve,
+		WriteLogger: d.WriteLogger.With("member", holder.ASN),
+		role:        holder.Role, settings: Common{Cycle: d.settings.Cycle}, startTime: time.Now(), serveTenant: serve,
 	}
 	tenant.closeOnce.Do(func() {})
 	tenant.initialize(dataDirectory)

@@ -46,6 +46,9 @@ func WriteError(writer http.ResponseWriter, err error) {
 			status = http.StatusBadRequest
 		}
 	}
+	if record, isWrite := writer.(*writeRecord); isWrite {
+		record.errorText = err.Error()
+	}
 	WriteJSON(writer, status, Error{Message: err.Error()})
 }
 

@@ -13,9 +13,9 @@ type Rule func(server, caller identity.Identity) bool
 // AllowPublic is the Rule that admits everyone, with or without a certificate.
 func AllowPublic(_, _ identity.Identity) bool { return true }
 
-// AllowRead is the Rule that admits the server's own network and federation operators.
+// AllowRead is the Rule that admits the server's own network and the federation's operators and viewers.
 func AllowRead(server, caller identity.Identity) bool {
-	return AllowSameNetwork()(server, caller) || AllowFederation(identity.RoleOperator)(server, caller)
+	return AllowSameNetwork()(server, caller) || AllowFederation(identity.RoleOperator, identity.RoleViewer)(server, caller)
 }
 
 // AllowSameNetwork admits the given roles (all, if none) of the server's network.

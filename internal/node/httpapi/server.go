@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"pathseal.example/pathseal/internal/node/identity"
@@ -36,17 +37,21 @@ type Mux struct {
 	GetTime func() time.Time
 	// OnCATime is optional. It receives the Date header of each authorized request by a CA.
 	OnCATime func(time.Time)
+	// WriteLogger is optional. It gets one line for each write, accepted or refused.
+	WriteLogger *slog.Logger
 
 	credentials *identity.Credentials
 	server      identity.Identity
 	routes      http.ServeMux
+	patterns    []string
 	requests    requestLimiter
+	writes      writeLog
 }
 
 // NewMux returns an empty Mux for the holder of credentials. With nil
 // credentials every caller is anonymous.
 func NewMux(credentials *identity.Credentials) *Mux {
-	mux := &Mux{credentials: credentials}
+	mux := &Mux{credentials: credentials, writes: newWriteLog()}
 	if credentials != nil {
 		mux.server = credentials.Identity()
 	}
@@ -55,6 +60,7 @@ func NewMux(credentials *identity.Credentials) *Mux {
 
 // Handle registers handler under an http.ServeMux pattern such as "GET /v1/peers".
 func (m *Mux) Handle(pattern string, rule Rule, handler http.Handler) {
+	m.patterns = append(m.patterns, pattern)
 	m.routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		if err := m.authorizeRequest(request, rule); err != nil {
 			WriteError(writer, err)
@@ -75,10 +81,29 @@ func (m *Mux) Handle(pattern string, rule Rule, handler http.Handler) {
 	})
 }
 
+// Route is a registered pattern.
+type Route struct {
+	Pattern string `json:"pattern"`
+	// IsWrite is also true for a pattern without a method.
+	IsWrite bool `json:"is_write"`
+}
+
+// ListRoutes returns the routes in the order of their registration.
+func (m *Mux) ListRoutes() (routes []Route) {
+	for _, pattern := range m.patterns {
+		method, path, _ := strings.Cut(pattern, " ")
+		routes = append(routes, Route{pattern, m.IsWrite(method, path)})
+	}
+	return routes
+}
+
 // HandleFunc is Handle for a function.
 func (m *Mux) HandleFunc(pattern string, rule Rule, handler http.HandlerFunc) {
 	m.Handle(pattern, rule, handler)
 }
+
+// acceptTimeKey holds, in the context of a request, the time at which its connection was accepted.
+type acceptTimeKey struct{}
 
 // ServeHTTP implements http.Handler.
 func (m *Mux) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -87,7 +112,16 @@ func (m *Mux) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			setDate(writer.Header(), now)
 		}
 	}
-	m.routes.ServeHTTP(writer, request)
+	// The client would otherwise keep the connection until the replaced certificate expires, which fails a request in progress.
+	if acceptedAt, isKnown := request.Context().Value(acceptTimeKey{}).(time.Time); isKnown && m.credentials != nil &&
+		m.credentials.IsReplacedSince(acceptedAt) {
+		writer.Header().Set("Connection", "close")
+	}
+	if m.IsWrite(request.Method, request.URL.Path) {
+		m.serveWrite(writer, request)
+	} else {
+		m.routes.ServeHTTP(writer, request)
+	}
 }
 
 func (m *Mux) authorizeRequest(request *http.Request, rule Rule) error {
@@ -216,7 +250,10 @@ func ServeWithLimit(ctx context.Context, listener net.Listener, handler http.Han
 		MaxHeaderBytes:    maxHeaderBytes,
 		ConnState:         newConnectionLimiter(maxConnectionCount).observeState,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+			return context.WithValue(ctx, acceptTimeKey{}, time.Now())
+		},
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
 	stopped := make(chan struct{})
 	cancelShutdown := context.AfterFunc(ctx, func() {

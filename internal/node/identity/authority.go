@@ -189,6 +189,11 @@ func (a *Authority) InstallCertificate(certificatePEM, rootPEM []byte) error {
 
 // CreateMember runs the whole enrolment in one process, for labs and tests.
 func (a *Authority) CreateMember(asn uint32) (*Authority, error) {
+	return a.CreateMemberWithTerms(asn, Terms{})
+}
+
+// CreateMemberWithTerms is CreateMember with other terms than the default ones.
+func (a *Authority) CreateMemberWithTerms(asn uint32, terms Terms) (*Authority, error) {
 	member, err := NewMember(asn)
 	if err != nil {
 		return nil, err
@@ -197,7 +202,7 @@ func (a *Authority) CreateMember(asn uint32) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := a.SignMember(request, asn)
+	certificate, err := a.SignMemberWithTerms(request, asn, terms)
 	if err != nil {
 		return nil, err
 	}
@@ -268,8 +273,12 @@ func GenerateLeafKey() (publicKey crypto.PublicKey, keyPEM []byte, err error) {
 }
 
 // IssueLeaf is GenerateLeafKey followed by SignLeaf.
-func (a *Authority) IssueLeaf(role Role, name string, hosts ...string) (leaf Leaf, err error) {
-	request := LeafRequest{Role: role, Name: name, Hosts: hosts}
+func (a *Authority) IssueLeaf(role Role, name string, hosts ...string) (Leaf, error) {
+	return a.IssueRequestedLeaf(LeafRequest{Role: role, Name: name, Hosts: hosts})
+}
+
+// IssueRequestedLeaf is IssueLeaf for request, whose PublicKey it sets.
+func (a *Authority) IssueRequestedLeaf(request LeafRequest) (leaf Leaf, err error) {
 	if request.PublicKey, leaf.KeyPEM, err = GenerateLeafKey(); err != nil {
 		return Leaf{}, err
 	}

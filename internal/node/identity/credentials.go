@@ -41,6 +41,8 @@ type Credentials struct {
 	mutex    sync.Mutex
 	current  *keyMaterial
 	loadedAt time.Time
+	// replacedAt is when the holder's certificate last changed, or zero.
+	replacedAt time.Time
 	// reloadError is why the files are not those in use.
 	reloadError error
 	// reloadDone is nil unless the files are being read. It closes when that ends, or after reloadTimeout.
@@ -71,9 +73,12 @@ type keyMaterial struct {
 	key         *ecdsa.PrivateKey
 	chain       []*x509.Certificate
 	expiry      time.Time
-	// leaf and update are the inputs from which the other fields were parsed.
-	leaf   Leaf
-	update []byte
+	// chainPEM encodes chain.
+	chainPEM []byte
+	// leaf, renewedPEM and update are the inputs from which the other fields were parsed.
+	leaf       Leaf
+	renewedPEM []byte
+	update     []byte
 }
 
 // Load reads and verifies files. Every error is a config.InputError.
@@ -106,7 +111,7 @@ func NewCredentials(leaf Leaf) (*Credentials, error) {
 }
 
 func parseKeyMaterial(leaf Leaf, update []byte) (material *keyMaterial, err error) {
-	material = &keyMaterial{leaf: leaf, update: update}
+	material = &keyMaterial{leaf: leaf, update: update, chainPEM: leaf.CertificatePEM}
 	material.certificate, material.key, err = parseKeyPair(leaf.CertificatePEM, leaf.KeyPEM)
 	if err != nil {
 		return nil, err
@@ -161,7 +166,7 @@ func (c *Credentials) reloadFiles() {
 
 // adoptLeaf requires c.mutex.
 func (c *Credentials) adoptLeaf(leaf Leaf) error {
-	material, err := parseKeyMaterial(leaf, c.current.update)
+	material, err := parseRenewedMaterial(leaf, c.current.renewedPEM, c.current.update)
 	if err != nil {
 		return err
 	}
@@ -198,6 +203,9 @@ func checkValidity(chain []*x509.Certificate) error {
 
 // setMaterial requires c.mutex.
 func (c *Credentials) setMaterial(material *keyMaterial) {
+	if !material.chain[0].Equal(c.current.chain[0]) {
+		c.replacedAt = time.Now()
+	}
 	close(c.changed)
 	c.current = material
 	c.changed = make(chan struct{})

@@ -1,5 +1,7 @@
 package identity
 
+import "time"
+
 // RoleHostedCA is the role of a process of the federation that runs members' CAs.
 const RoleHostedCA Role = "hosted-ca"
 
@@ -22,7 +24,7 @@ func (c *Credentials) ReplaceDependentLeaf(leaf Leaf) error {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.current = renewed.current
+	c.current, c.replacedAt = renewed.current, time.Now()
 	return nil
 }
 

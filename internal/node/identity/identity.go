@@ -38,7 +38,12 @@ const (
 	RoleCA       Role = "ca"
 	RoleRouter   Role = "router"
 	RoleOperator Role = "operator"
+	// RoleViewer reads what an operator reads, and can change nothing.
+	RoleViewer Role = "viewer"
 )
+
+// IsNode reports whether a daemon has the role, and not a person.
+func (r Role) IsNode() bool { return r != RoleOperator && r != RoleViewer }
 
 // ErrNoCertificate reports that the peer presented no certificate.
 var ErrNoCertificate = errors.New("peer presented no TLS certificate")
@@ -58,8 +63,8 @@ func (i Identity) String() string { return i.buildURI().String() }
 
 // Validate checks the role and the name. Only the federation has the repo role.
 func (i Identity) Validate() error {
-	if !slices.Contains([]Role{RoleRepo, RoleCache, RoleCA, RoleRouter, RoleOperator}, i.Role) {
-		return fmt.Errorf("unknown role %q: expected repo, cache, ca, router or operator", i.Role)
+	if !slices.Contains([]Role{RoleRepo, RoleCache, RoleCA, RoleRouter, RoleOperator, RoleViewer}, i.Role) {
+		return fmt.Errorf("unknown role %q: expected repo, cache, ca, router, operator or viewer", i.Role)
 	}
 	if i.Role == RoleRepo && !i.IsFederation() {
 		return fmt.Errorf("role repo is reserved for the federation, not AS%d", i.ASN)

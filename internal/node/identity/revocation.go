@@ -30,6 +30,7 @@ type issuedCertificate struct {
 	IssuerKeyID []byte    `json:"issuer_key_id,omitempty"`
 	// Hosts holds a leaf's DNS names and IP addresses.
 	Hosts []string `json:"hosts,omitempty"`
+	Terms Terms    `json:"terms,omitzero"`
 	// Certificate is the DER of a member's authority that a successor of the first root has issued.
 	Certificate []byte `json:"certificate,omitempty"`
 }
@@ -49,7 +50,7 @@ func (a *Authority) RecordCertificate(certificatePEM []byte) error {
 		a.issued = append(a.issued, issuedCertificate{
 			Holder: holder, Serial: certificate.SerialNumber.Bytes(), KeyDigest: keyDigest[:],
 			NotBefore: getIssueTime(certificate), NotAfter: certificate.NotAfter, IssuerKeyID: certificate.AuthorityKeyId,
-			Hosts: listHosts(certificate), Certificate: memberCertificate,
+			Hosts: listHosts(certificate), Terms: GetTerms(certificate), Certificate: memberCertificate,
 		})
 	}
 	return nil

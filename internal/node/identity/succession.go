@@ -154,7 +154,7 @@ func (a *Authority) ReplaceRoot() error {
 // ListPreviousRootHolders returns, sorted, the members and the federation's own identities that have a
 // valid recorded certificate from an earlier root and none from the current one. clients and memberASNs
 // count even without a record, which is missing if another copy of the root has issued the certificate.
-func (a *Authority) ListPreviousRootHolders(clients []FederationClient, memberASNs ...uint32) []string {
+func (a *Authority) ListPreviousRootHolders(clients []CertificateRecord, memberASNs ...uint32) []string {
 	isRenewed := map[string]bool{}
 	for _, asn := range memberASNs {
 		isRenewed[formatHost(asn)] = false

@@ -52,6 +52,9 @@ func (c *Credentials) MergeTrustUpdates(accepted, update []byte) ([]byte, error)
 	return text, err
 }
 
+// GetTrustUpdate returns the union of the applied updates. The caller must not modify it.
+func (c *Credentials) GetTrustUpdate() []byte { return cmp.Or(c.trustSource, c).getMaterial().update }
+
 // PersistTrustUpdates loads the updates that are stored at path, and makes SaveTrustUpdates write there.
 func (c *Credentials) PersistTrustUpdates(path string) error {
 	c.saveMutex.Lock()
@@ -133,7 +136,7 @@ func (c *Credentials) setUpdate(update []byte) error {
 	if bytes.Equal(update, c.current.update) {
 		return nil
 	}
-	material, err := parseKeyMaterial(c.current.leaf, update)
+	material, err := parseRenewedMaterial(c.current.leaf, c.current.renewedPEM, update)
 	if err == nil {
 		c.setMaterial(material)
 	}

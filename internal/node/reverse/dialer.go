@@ -63,6 +63,13 @@ func (d *Dialer) SetAddresses(addresses []string) {
 	notify.Send(d.changed)
 }
 
+// ListAddresses returns the argument of SetAddresses.
+func (d *Dialer) ListAddresses() []string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.addresses
+}
+
 // Run maintains the connections until ctx ends.
 func (d *Dialer) Run(ctx context.Context) error {
 	var group sync.WaitGroup

@@ -98,21 +98,23 @@ func newFederationSubcommand(
 func newFederationResponseCommand(
 	name, summary string, answer func(*cobra.Command, *enrolment.Federation, enrolment.Exchange) error,
 ) *cobra.Command {
-	var asn uint32
-	var responsePath string
+	var exchange enrolment.Exchange
 	command := newFederationSubcommand(name+" DIR REQUEST_FILE --asn ASN --output FILE", summary, 2,
 		func(command *cobra.Command, federation *enrolment.Federation, arguments []string) error {
-			if err := answer(command, federation, enrolment.Exchange{ASN: asn, RequestPath: arguments[1], ResponsePath: responsePath}); err != nil {
+			exchange.RequestPath = arguments[1]
+			if err := answer(command, federation, exchange); err != nil {
 				return err
 			}
 			if federation.IsFounding() {
 				printWarnings(command, fmt.Sprintf("the change is queued until a trust anchor on %s commits it: %v",
 					arguments[0], federation.GetConnectError()))
 			}
-			return printWrittenFiles(command, responsePath)
+			return printWrittenFiles(command, exchange.ResponsePath)
 		})
-	addASNFlag(command, &asn)
-	addOutputFlag(command, &responsePath, "response `FILE` to send to the member")
+	addASNFlag(command, &exchange.ASN)
+	addOutputFlag(command, &exchange.ResponsePath, "response `FILE` to send to the member")
+	command.Flags().DurationVar(&exchange.Lifetime, "lifetime", 0,
+		"validity of both certificates and of each renewal (default: 18 months, and five years for the TLS authority)")
 	return command
 }
 

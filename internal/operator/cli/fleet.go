@@ -31,10 +31,11 @@ func newFleetCommand(
 	var options fleetOptions
 	command := &cobra.Command{Use: usage, Short: summary, Args: checkArguments}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		daemons, err := options.openFleet()
+		daemons, finishRenewal, err := options.openFleet(command)
 		if err != nil {
 			return err
 		}
+		defer finishRenewal()
 		defer daemons.Close()
 		daemons.Notify = func(text string) { command.PrintErrln(text) }
 		return run(command, daemons, arguments)
@@ -63,7 +64,7 @@ func newRouterQueryCommand(
 		})
 }
 
-func (o fleetOptions) openFleet() (*fleet.Fleet, error) {
+func (o fleetOptions) openFleet(command *cobra.Command) (_ *fleet.Fleet, finishRenewal func(), _ error) {
 	if o.labDirectory == "" && len(o.servers) == 0 {
 		o.labDirectory = os.Getenv("PATHSEAL_LAB")
 		o.servers = strings.Fields(strings.ReplaceAll(os.Getenv("PATHSEAL_SERVER"), ",", " "))
@@ -71,27 +72,26 @@ func (o fleetOptions) openFleet() (*fleet.Fleet, error) {
 	credentialsDirectory := cmp.Or(o.credentialsDirectory, os.Getenv("PATHSEAL_CREDENTIALS"))
 	switch {
 	case (o.labDirectory == "") == (len(o.servers) == 0):
-		return nil, config.InputErrorf("set exactly one of --lab (PATHSEAL_LAB) and --server (PATHSEAL_SERVER)")
+		return nil, nil, config.InputErrorf("set exactly one of --lab (PATHSEAL_LAB) and --server (PATHSEAL_SERVER)")
 	case o.timeout <= 0:
-		return nil, config.InputErrorf("--request-timeout %s must be positive", o.timeout)
+		return nil, nil, config.InputErrorf("--request-timeout %s must be positive", o.timeout)
 	case o.labDirectory != "":
-		return openLabFleet(o.labDirectory, o.timeout)
+		daemons, err := openLabFleet(o.labDirectory, o.timeout)
+		return daemons, func() {}, err
 	case credentialsDirectory == "":
-		return nil, config.InputErrorf("--server requires --credentials (PATHSEAL_CREDENTIALS)")
+		return nil, nil, config.InputErrorf("--server requires --credentials (PATHSEAL_CREDENTIALS)")
 	}
 	credentials, err := identity.Load(identity.NewFiles(credentialsDirectory))
 	if err != nil {
-		return nil, err
-	}
-	if expiry := credentials.Expiry(); time.Now().After(expiry) {
-		return nil, config.InputErrorf("the credentials in %s expired at %s: renew them with 'tls issue'", credentialsDirectory,
-			expiry.Format(time.RFC3339))
+		return nil, nil, err
 	}
 	daemons, err := fleet.OpenServers(o.servers, credentials, o.timeout)
-	if err == nil {
-		daemons.RememberReplicas(filepath.Join(credentialsDirectory, fleet.ReplicaFileName))
+	if err != nil {
+		return nil, nil, err
 	}
-	return daemons, err
+	daemons.RememberReplicas(filepath.Join(credentialsDirectory, fleet.ReplicaFileName))
+	finishRenewal, err = startRenewal(command, credentials, credentialsDirectory, daemons.Endpoints)
+	return daemons, finishRenewal, err
 }
 
 // printRows prints the rows that a fleet query returned, and then returns

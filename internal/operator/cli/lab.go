@@ -90,6 +90,7 @@ func newLabInitCommand() *cobra.Command {
 	flags.BoolVar(&options.DialCAs, "dial-cas", false, "make signing routers connect to their CAs, as joined routers do")
 	flags.BoolVar(&options.StandbyCAs, "standby-cas", false, "give each member a standby CA")
 	flags.DurationVar(&options.HoldTime, "hold-time", 0, "BGP hold time (default: from the cycle and the size of the lab)")
+	flags.DurationVar(&options.CertificateLifetime, "certificate-lifetime", 0, "lifetime of the memberships and the nodes' TLS certificates")
 	flags.DurationVar(&options.KeyLifetime, "key-lifetime", 0, "age at which a router key is overdue (default 720h)")
 	flags.Uint32Var(&options.SampleOneIn, "sample-one-in", 0,
 		"record the signatures of one prefix in `N` for the audit (default: from the size of the lab)")

@@ -91,7 +91,7 @@ func TestRestoredFederationKeepsTheOldTLSRootForAMemberThatItsBackupLacks(t *tes
 	require.NoError(t, os.WriteFile(authorityPath, backup, 0o600))
 
 	require.Equal(t, []string{"as64500", "as64501"}, testutil.Must(federation.ReplaceTLSRoot(t.Context())))
-	require.NoError(t, federation.RenewMember(t.Context(), Exchange{64500, "request.json", "response.json"}))
+	require.NoError(t, federation.RenewMember(t.Context(), Exchange{ASN: 64500, RequestPath: "request.json", ResponsePath: "response.json"}))
 	require.ErrorContains(t, federation.RetireTLSRoot(t.Context()), "first: as64501")
 	require.NoError(t, federation.RevokeMember(t.Context(), 64501))
 	require.NoError(t, federation.RetireTLSRoot(t.Context()))

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"pathseal.example/pathseal/internal/authority/federation"
 	"pathseal.example/pathseal/internal/ca"
@@ -20,6 +21,8 @@ import (
 type Exchange struct {
 	ASN                       uint32
 	RequestPath, ResponsePath string
+	// Lifetime is that of both certificates and of their renewals, or zero for the defaults.
+	Lifetime time.Duration
 }
 
 // ResourceChange is what CertifyMember certifies.
@@ -76,7 +79,10 @@ func (f *Federation) RenewMember(ctx context.Context, exchange Exchange) error {
 func (f *Federation) answerRequest(
 	ctx context.Context, exchange Exchange, change ResourceChange, checkApplicant func(applicant) error,
 ) error {
-	asn := exchange.ASN
+	asn, terms := exchange.ASN, identity.Terms{Lifetime: exchange.Lifetime}
+	if err := terms.Validate(); err != nil {
+		return &config.InputError{Err: err}
+	}
 	request, err := readDocument(exchange.RequestPath, requestType, asn)
 	if err != nil {
 		return err
@@ -88,7 +94,7 @@ func (f *Federation) answerRequest(
 	if err != nil {
 		return err
 	}
-	admission := anchor.Admission{ASN: asn, Prefixes: change.Prefixes, AdditionalASNs: change.AdditionalASNs}
+	admission := anchor.Admission{ASN: asn, Prefixes: change.Prefixes, AdditionalASNs: change.AdditionalASNs, Lifetime: exchange.Lifetime}
 	if admission.Key, err = anchor.ParseMemberRequest([]byte(request.RPKI), asn); err == nil {
 		admission.TLSKey, err = identity.ComputeRequestKeyDigest([]byte(request.TLS))
 	}
@@ -103,7 +109,7 @@ func (f *Federation) answerRequest(
 		if err := tlsauthority.VisitTrustFiles(f.directory, root.CheckRootNotRetired); err != nil {
 			return err
 		}
-		tlsPEM, err := root.SignMember([]byte(request.TLS), asn)
+		tlsPEM, err := root.SignMemberWithTerms([]byte(request.TLS), asn, terms)
 		if err != nil {
 			return config.NewFileError(exchange.RequestPath, err)
 		}

@@ -27,7 +27,7 @@ func TestOutdatedAuthorityIssuesNothingUnderARetiredRoot(t *testing.T) {
 		"federation's leaf": getError(IssueCredentials("federation", "repo1", identity.RoleRepo, "repo1", nil)),
 		"member's leaf":     getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)),
 		"certification":     certifyMember(t, federation, 64501, "later.json", "new.json"),
-		"renewal":           federation.RenewMember(t.Context(), Exchange{64500, "request.json", "new.json"}),
+		"renewal":           federation.RenewMember(t.Context(), Exchange{ASN: 64500, RequestPath: "request.json", ResponsePath: "new.json"}),
 		"installation":      InstallResponse("member", "response.json"),
 	} {
 		require.ErrorContains(t, err, "is retired", name)
@@ -35,7 +35,7 @@ func TestOutdatedAuthorityIssuesNothingUnderARetiredRoot(t *testing.T) {
 	require.Equal(t, expected, readTree(t, "."))
 
 	require.NoError(t, current.Save("federation"))
-	require.NoError(t, federation.RenewMember(t.Context(), Exchange{64500, "request.json", "response.json"}))
+	require.NoError(t, federation.RenewMember(t.Context(), Exchange{ASN: 64500, RequestPath: "request.json", ResponsePath: "response.json"}))
 	require.NoError(t, InstallResponse("member", "response.json"))
 	require.NoError(t, getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)))
 }
@@ -46,7 +46,7 @@ func TestRenewedCredentialsAreInUseWhenTheTLSRootIsRetired(t *testing.T) {
 		testutil.Must(IssueCredentials("federation", "node", identity.RoleCA, "ca", nil))
 		node := testutil.Must(identity.Load(identity.NewFiles("node")))
 		testutil.Must(federation.ReplaceTLSRoot(t.Context()))
-		require.NoError(t, federation.RenewMember(t.Context(), Exchange{64500, "request.json", "response.json"}))
+		require.NoError(t, federation.RenewMember(t.Context(), Exchange{ASN: 64500, RequestPath: "request.json", ResponsePath: "response.json"}))
 		previousCertificate := node.GetCertificate()
 		testutil.Must(IssueCredentials("federation", "node", identity.RoleCA, "ca", nil))
 		require.NoError(t, federation.RetireTLSRoot(t.Context()))
@@ -63,7 +63,7 @@ func TestInterruptedTLSRootRetirementCanBeRepeated(t *testing.T) {
 		}
 		for range 2 {
 			testutil.Must(federation.ReplaceTLSRoot(t.Context()))
-			require.NoError(t, federation.RenewMember(t.Context(), Exchange{64500, "request.json", "response.json"}))
+			require.NoError(t, federation.RenewMember(t.Context(), Exchange{ASN: 64500, RequestPath: "request.json", ResponsePath: "response.json"}))
 			previous := testutil.Must(os.ReadFile(path))
 			require.NoError(t, federation.RetireTLSRoot(t.Context()))
 			expected := readCertificates()

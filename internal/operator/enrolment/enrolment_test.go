@@ -28,7 +28,8 @@ tls = { ca_file = "tls/ca.pem", cert_file = "tls/cert.pem", key_file = "tls/key.
 func getError[T any](_ T, err error) error { return err }
 
 func certifyMember(t *testing.T, federation *Federation, asn uint32, requestPath, responsePath string) error {
-	return federation.CertifyMember(t.Context(), Exchange{asn, requestPath, responsePath}, ResourceChange{MayReplace: true})
+	return federation.CertifyMember(t.Context(), Exchange{ASN: asn, RequestPath: requestPath,
+		ResponsePath: responsePath}, ResourceChange{MayReplace: true})
 }
 
 // enrolMember creates "federation" and its member "member" in a new working directory.
@@ -68,7 +69,7 @@ func TestBadInputChangesNoFile(t *testing.T) {
 		"mistyped ASN":           certifyMember(t, federation, 64501, "request.json", "new.json"),
 		"response as request":    certifyMember(t, federation, 64500, "response.json", "new.json"),
 		"missing directory":      certifyMember(t, federation, 64500, "request.json", "none/new.json"),
-		"renewal of another key": federation.RenewMember(t.Context(), Exchange{64500, "other.json", "new.json"}),
+		"renewal of another key": federation.RenewMember(t.Context(), Exchange{ASN: 64500, RequestPath: "other.json", ResponsePath: "new.json"}),
 		"unknown member":         federation.RevokeMember(t.Context(), 64501),
 		"response of other keys": InstallResponse("other", "response.json"),
 		"unknown role":           getError(RevokeCredentials(t.Context(), "member", "ruoter", "r1")),

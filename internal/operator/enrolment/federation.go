@@ -161,7 +161,7 @@ func (f *Federation) RetireTLSRoot(ctx context.Context) error {
 	})
 }
 
-func (f *Federation) listPreviousRootHolders(root *identity.Authority, clients []identity.FederationClient) []string {
+func (f *Federation) listPreviousRootHolders(root *identity.Authority, clients []identity.CertificateRecord) []string {
 	projection, _ := f.anchor.ProjectState() // The trust anchor replaces an unreadable copy.
 	certifiedASNs := slices.DeleteFunc(projection.ListASNs(), func(asn uint32) bool { return !projection.Members[asn].IsCertified() })
 	return root.ListPreviousRootHolders(slices.Concat(clients, projection.Nodes), certifiedASNs...)

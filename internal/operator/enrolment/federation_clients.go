@@ -19,7 +19,7 @@ const clientListTimeout = 10 * time.Second
 
 // listFederationClients returns the federation's nodes that the replicas have seen, whichever host issued their
 // credentials. It fails if no replica answers, unless the trust anchor has never run on this directory.
-func (f *Federation) listFederationClients(ctx context.Context) ([]identity.FederationClient, error) {
+func (f *Federation) listFederationClients(ctx context.Context) ([]identity.CertificateRecord, error) {
 	replicas, credentials, err := f.prepareRepositoryAccess()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -30,7 +30,7 @@ func (f *Federation) listFederationClients(ctx context.Context) ([]identity.Fede
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, clientListTimeout)
 	defer cancel()
-	lists, failures := make([][]identity.FederationClient, len(replicas)), make([]error, len(replicas))
+	lists, failures := make([][]identity.CertificateRecord, len(replicas)), make([]error, len(replicas))
 	var requests sync.WaitGroup
 	for index, address := range replicas {
 		requests.Go(func() {

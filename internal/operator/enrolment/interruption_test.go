@@ -59,7 +59,7 @@ func TestCertificationIsRepeatedOnlyForTheSameKeysAndResources(t *testing.T) {
 	require.NoError(t, writeDocument("other-rpki-key.json", other))
 	repeatCertification := func(requestPath string, prefixes []netip.Prefix, additionalASNs []uint32) error {
 		change := ResourceChange{Prefixes: &prefixes, AdditionalASNs: &additionalASNs}
-		return federation.CertifyMember(t.Context(), Exchange{64500, requestPath, "new.json"}, change)
+		return federation.CertifyMember(t.Context(), Exchange{ASN: 64500, RequestPath: requestPath, ResponsePath: "new.json"}, change)
 	}
 	for index, err := range []error{
 		repeatCertification("other.json", nil, nil),

@@ -32,10 +32,11 @@ type Client struct {
 	http        *httpapi.Client
 	replicas    *failover.Group
 	// lease is nil for a client that writes without one.
-	lease          atomic.Pointer[api.LeaseID]
-	conflicts      chan struct{}
-	recordSequence atomic.Uint64
-	clock          *atomic.Pointer[clockSample]
+	lease           atomic.Pointer[api.LeaseID]
+	conflicts       chan struct{}
+	renewalRequests chan struct{}
+	recordSequence  atomic.Uint64
+	clock           *atomic.Pointer[clockSample]
 }
 
 // NewClient returns a client of replicas, each "host:port" or "https://host:port".
@@ -45,11 +46,12 @@ func NewClient(credentials *identity.Credentials, replicas []string, cycle time.
 
 func newClient(credentials *identity.Credentials, replicas *failover.Group, clock *atomic.Pointer[clockSample]) *Client {
 	return &Client{
-		credentials: credentials,
-		conflicts:   make(chan struct{}, 1),
-		http:        httpapi.NewClient(credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo)),
-		replicas:    replicas,
-		clock:       clock,
+		credentials:     credentials,
+		renewalRequests: make(chan struct{}, 1),
+		conflicts:       make(chan struct{}, 1),
+		http:            httpapi.NewClient(credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo)),
+		replicas:        replicas,
+		clock:           clock,
 	}
 }
 

@@ -1,6 +1,7 @@
 package publication
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
@@ -12,8 +13,8 @@ import (
 	"pathseal.example/pathseal/internal/rpki"
 )
 
-// ErrSignerMismatch reports a message that was not signed with the TLS certificate of its
-// connection. That also happens on a connection that predates a certificate renewal.
+// ErrSignerMismatch reports a message that was not signed with the TLS key of its
+// connection. That also happens on a connection that predates new credentials.
 var ErrSignerMismatch = errors.New("CMS signer differs from the TLS certificate of the connection")
 
 // SignDocument wraps an XML document in CMS, signed with the TLS key of credentials.
@@ -39,7 +40,8 @@ func VerifyDocument(der []byte, connection *tls.ConnectionState) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	if connection == nil || len(connection.PeerCertificates) == 0 || !message.Chain[0].Equal(connection.PeerCertificates[0]) {
+	if connection == nil || len(connection.PeerCertificates) == 0 ||
+		!bytes.Equal(message.Chain[0].RawSubjectPublicKeyInfo, connection.PeerCertificates[0].RawSubjectPublicKeyInfo) {
 		return nil, ErrSignerMismatch
 	}
 	return message.Content, nil

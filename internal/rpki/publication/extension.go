@@ -13,6 +13,7 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/failover"
@@ -91,6 +92,9 @@ func (c *Client) WatchConflicts() <-chan struct{} { return c.conflicts }
 func (c *Client) RequestLease(ctx context.Context, request api.LeaseRequest) (api.LeaseResponse, error) {
 	request.ReadsLogs = true
 	response, err := callJSON[api.LeaseResponse](ctx, c, http.MethodPost, api.PathLease, request)
+	if response.HasRenewalRequests && response.Granted {
+		notify.Send(c.renewalRequests)
+	}
 	return response, httpapi.ExplainMissingPath(err)
 }
 

@@ -64,6 +64,7 @@ const (
 	typeReportDetails  pduType = 200
 	typeSubscription   pduType = 201
 	typeRevocations    pduType = 202
+	typeRenewedChain   pduType = 203
 )
 
 // ErrorCode is the code of an Error Report PDU.
@@ -160,6 +161,8 @@ func getLengthLimits(version uint8, kind pduType, extended bool) (minimum, maxim
 		return 8, maxListPDULength
 	case typeReportDetails:
 		return 8, maxReportDetailsLength
+	case typeRenewedChain:
+		return 8, 8 + identity.MaxRenewalBytes
 	case typeTrustUpdate:
 		return 8, 8 + identity.MaxTrustUpdateBytes
 	}

@@ -44,7 +44,9 @@ type ServerOptions struct {
 	// Both are optional, are called concurrently and must not block.
 	OnReport         func(api.RouterReport)
 	OnRefreshRequest func()
-	Logger           *slog.Logger
+	// ForwardRenewal, if set, passes on the verified requests of RenewalProtocol.
+	ForwardRenewal func(context.Context, identity.RenewalRequest) (api.RenewalAnswer, error)
+	Logger         *slog.Logger
 }
 
 // Server serves one changing data set. It answers No Data Available until the first Publish.
@@ -138,6 +140,7 @@ func (s *Server) ServeTCP(ctx context.Context, listener net.Listener) error {
 func (s *Server) ServeTLS(ctx context.Context, listener net.Listener) error {
 	tlsConfig := s.options.Credentials.NewServerConfig(true)
 	tlsConfig.NextProtos = []string{ExtensionProtocol, previousProtocol}
+	s.acceptRenewals(tlsConfig)
 	return s.acceptConnections(ctx, listener, tlsConfig)
 }
 
@@ -180,6 +183,12 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, tlsConfig
 	if err != nil {
 		if !errors.Is(err, io.EOF) { // A load balancer's check only connects.
 			s.logFailure(slog.LevelInfo, "RTR handshake failed", socket, err)
+		}
+		return
+	}
+	if transport.tlsState.NegotiatedProtocol == RenewalProtocol {
+		if err := s.relayRenewal(ctx, connection); err != nil {
+			s.logFailure(slog.LevelInfo, "a renewal request is not passed on", socket, err)
 		}
 		return
 	}

@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,9 +25,14 @@ func computeTimeout(cycle time.Duration) time.Duration {
 // stream is the transport of one session, on either side. One goroutine reads; any may write.
 type stream struct {
 	pduReader
-	connection   net.Conn
-	credentials  *identity.Credentials // nil on plain TCP
-	tlsState     tls.ConnectionState
+	connection  net.Conn
+	credentials *identity.Credentials // nil on plain TCP
+	tlsState    tls.ConnectionState
+	// renewedPeerChain, unless it is nil, replaces the PeerCertificates of tlsState.
+	renewedPeerChain atomic.Pointer[[]*x509.Certificate]
+	// writeMutex orders the writes, and guards sentChainPEM, the latest own chain that the peer has.
+	writeMutex   sync.Mutex
+	sentChainPEM []byte
 	writeTimeout time.Duration
 	// readTimeout limits each read from the connection.
 	readTimeout time.Duration
@@ -43,6 +50,9 @@ func openStream(ctx context.Context, connection net.Conn, credentials *identity.
 	if secured, ok := connection.(*tls.Conn); ok {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
+		if credentials != nil { // A renewal during the handshake is sent again.
+			result.sentChainPEM = credentials.GetChainPEM()
+		}
 		err := secured.HandshakeContext(ctx)
 		// crypto/tls has no error value for a failed ALPN negotiation, on either side.
 		if err != nil && strings.Contains(err.Error(), "application protocol") {
@@ -93,10 +103,12 @@ func (s *stream) flushOutput(output *encoder) error {
 	if len(output.buffer) == 0 {
 		return nil
 	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
 	if err := s.connection.SetWriteDeadline(time.Now().Add(s.raiseTimeout(s.writeTimeout))); err != nil {
 		return err
 	}
-	_, err := s.connection.Write(output.buffer)
+	_, err := s.connection.Write(s.addRenewedChain(output.buffer))
 	output.buffer = output.buffer[:0]
 	return err
 }
@@ -116,5 +128,14 @@ func (s *stream) checkRevocation(check func(*identity.Credentials, tls.Connectio
 	if s.credentials == nil {
 		return nil
 	}
-	return check(s.credentials, s.tlsState)
+	state := s.tlsState
+	state.PeerCertificates = s.getPeerChain()
+	return check(s.credentials, state)
+}
+
+func (s *stream) getPeerChain() []*x509.Certificate {
+	if renewed := s.renewedPeerChain.Load(); renewed != nil {
+		return *renewed
+	}
+	return s.tlsState.PeerCertificates
 }

@@ -1,0 +1,211 @@
+package tlsauthority
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+const (
+	alarmOperatorExpiring = "tls_operator_expiring"
+	maxNamedOperatorCount = 8
+)
+
+// Log is the inventory in the log of the CA's network.
+type Log interface {
+	// GetInventory reports whether the log has started and has been read.
+	GetInventory() (inventory identity.Inventory, hasLog bool)
+	// AddRecords commits those of records that the inventory lacks.
+	AddRecords(ctx context.Context, records ...identity.CertificateRecord) error
+}
+
+// Repository is the part of publication.Client that a Service uses.
+type Repository interface {
+	AddTrust(context.Context, api.Trust) error
+	WatchRenewalRequests() <-chan struct{}
+	ListRenewalRequests(context.Context) ([]identity.RenewalRequest, error)
+	PutRenewalAnswers(context.Context, []api.RenewalAnswer) error
+}
+
+// Service is what an active CA does for its network's certificates: it renews them, lists them, and warns of the expiry of operators'.
+type Service struct {
+	Issuer
+	Daemon     *daemon.Daemon
+	Repository Repository
+	Log        Log
+	// RenewMembership is set at the trust anchor. It fails unless applicant is the TLS authority of a current member.
+	RenewMembership func(ctx context.Context, applicant identity.Applicant) error
+	Cycle           time.Duration
+
+	renewalMutex sync.Mutex
+}
+
+// RegisterHandlers adds the renewal and the list to the daemon's API.
+func (s *Service) RegisterHandlers() {
+	httpapi.HandleQuery(s.Daemon.Mux, "POST "+api.PathTLSRenewal, httpapi.AllowPublic, s.handleRenewal)
+	httpapi.HandleQuery(s.Daemon.Mux, "GET "+api.PathTLSCertificates, httpapi.AllowRead, func(*http.Request) ([]api.TLSCertificate, error) {
+		authority, err := s.loadKnownAuthority()
+		if err != nil {
+			return nil, err
+		}
+		return s.listCertificates(authority), nil
+	})
+}
+
+// Run answers the queued requests, and reviews the certificates once per cycle, until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	review := time.After(min(s.Cycle, time.Minute))
+	for {
+		var err error
+		select {
+		case <-s.Repository.WatchRenewalRequests():
+			err = s.answerQueue(ctx)
+		case <-review:
+			err = s.reviewCertificates(ctx)
+			review = time.After(max(s.Cycle, time.Second))
+		case <-ctx.Done():
+			return nil
+		}
+		if err != nil && ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) {
+			s.Daemon.Logger.Warn("the work on the TLS certificates failed, and is repeated", "error", err)
+		}
+	}
+}
+
+// loadKnownAuthority returns the authority with the revocations that the process and the directory have.
+func (s *Service) loadKnownAuthority() (*identity.Authority, error) {
+	return loadAuthority(s.Directory, s.Daemon.Credentials.GetTrustUpdate())
+}
+
+// reviewCertificates sets the alarm, and gives the log what commands have issued in the directory, so that every host knows it.
+func (s *Service) reviewCertificates(ctx context.Context) error {
+	authority, err := s.loadKnownAuthority()
+	if err != nil {
+		return err
+	}
+	expiring := listExpiringOperators(s.listCertificates(authority))
+	s.Daemon.Alarms.Set(len(expiring) > 0, alarmOperatorExpiring, daemon.SeverityWarning,
+		fmt.Sprintf("%d operators and viewers must use their credentials at this CA, or get new ones, before they expire: %s",
+			len(expiring), strings.Join(expiring[:min(len(expiring), maxNamedOperatorCount)], ", ")))
+	inventory, hasLog := s.Log.GetInventory()
+	missing := inventory.ListMissing(authority.ListLeafRecords(), time.Now())
+	if !hasLog || len(missing) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	return s.Log.AddRecords(ctx, missing...)
+}
+
+// listCertificates returns the authority's own certificate, and then the others by identity and expiry.
+func (s *Service) listCertificates(authority *identity.Authority) (certificates []api.TLSCertificate) {
+	inventory, _ := s.Log.GetInventory()
+	for _, record := range inventory.ListMissing(authority.ListLeafRecords(), time.Now()) {
+		inventory = inventory.AddRecord(record, time.Now())
+	}
+	isRevoked := authority.SelectRevoked()
+	for _, record := range inventory {
+		certificate := describeSchedule(record.Identity, record.GetSchedule())
+		certificate.Key = hex.EncodeToString(record.KeyDigest)
+		if isRevoked(record) {
+			certificate.State, certificate.RenewalDueAt = api.TLSRevoked, time.Time{}
+		}
+		certificates = append(certificates, certificate)
+	}
+	slices.SortFunc(certificates, func(x, y api.TLSCertificate) int {
+		return cmp.Or(cmp.Compare(x.Role, y.Role), cmp.Compare(x.Name, y.Name), x.ExpiresAt.Compare(y.ExpiresAt))
+	})
+	schedule := authority.GetSchedule()
+	schedule.NoRenewal = authority.ASN() == identity.FederationASN
+	return slices.Insert(certificates, 0, describeSchedule(identity.Identity{ASN: authority.ASN(), Role: api.RoleAuthority}, schedule))
+}
+
+func describeSchedule(holder identity.Identity, schedule identity.Schedule) api.TLSCertificate {
+	certificate := api.TLSCertificate{Identity: holder, State: api.TLSValid, ExpiresAt: schedule.ExpiresAt}
+	if schedule.IsExpired() {
+		certificate.State = api.TLSExpired
+		return certificate
+	} else if schedule.IsExpiring() {
+		certificate.State = api.TLSExpiring
+	}
+	if !schedule.NoRenewal {
+		certificate.RenewalDueAt = schedule.GetRenewalTime()
+	}
+	return certificate
+}
+
+// listExpiringOperators names each operator and viewer that has an expiring certificate and no other. A node raises its own alarm.
+func listExpiringOperators(certificates []api.TLSCertificate) (names []string) {
+	isCovered := map[identity.Identity]bool{}
+	for _, certificate := range certificates {
+		isCovered[certificate.Identity] = isCovered[certificate.Identity] || certificate.State == api.TLSValid
+	}
+	for _, certificate := range slices.Backward(certificates) {
+		if certificate.State == api.TLSExpiring && !certificate.Role.IsNode() && certificate.Name != "" && !isCovered[certificate.Identity] {
+			isCovered[certificate.Identity] = true
+			names = append(names, fmt.Sprintf("%s %q at %s", certificate.Role, certificate.Name, certificate.ExpiresAt.Format(time.RFC3339)))
+		}
+	}
+	return names
+}
+
+// HandleRevocation serves api.PathTLSRevocations.
+func (s *Service) HandleRevocation(request *http.Request, revocation api.TLSRevocation) (result api.TLSRevocationResult, err error) {
+	holder := identity.Identity{ASN: s.Daemon.Credentials.Identity().ASN, Role: revocation.Role, Name: revocation.Name}
+	if err := holder.Validate(); err != nil {
+		return result, httpapi.Errorf(http.StatusBadRequest, "%w", err)
+	}
+	httpapi.DescribeWrite(request, "identity", holder.String())
+	if holder.Role == identity.RoleCA {
+		return result, httpapi.Errorf(http.StatusForbidden, "the credentials of a CA are revoked only in its authority directory")
+	}
+	inventory, _ := s.Log.GetInventory()
+	var revoking *identity.Authority
+	err = Update(request.Context(), s.Directory, func(authority *identity.Authority) error {
+		_, isRecorded := authority.FindLeafRecord(holder)
+		result.IsRecorded = isRecorded || slices.ContainsFunc(inventory, func(r identity.CertificateRecord) bool { return r.Identity == holder })
+		revoking = authority
+		if err := authority.ImportRevocations(s.Daemon.Credentials.GetTrustUpdate()); err != nil {
+			return err
+		}
+		if err := authority.CheckIssuanceQuota(holder); err != nil && !result.IsRecorded {
+			return httpapi.Errorf(http.StatusBadRequest, "%s has no certificate, and %w", holder, err)
+		}
+		return authority.RevokeLeaves(holder.Role, holder.Name)
+	})
+	if err != nil {
+		return result, err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), batchTimeout)
+	defer cancel()
+	if err := s.publishRevocations(ctx, revoking); err != nil {
+		return result, httpapi.Errorf(http.StatusServiceUnavailable, "the revocation is recorded but not confirmed; repeat it: %w", err)
+	}
+	return result, nil
+}
+
+func (s *Service) publishRevocations(ctx context.Context, authority *identity.Authority) error {
+	if err := s.Repository.AddTrust(ctx, api.Trust{TLSUpdate: authority.ExportTrustUpdate()}); err != nil {
+		return err
+	}
+	trust, err := s.ReadTrust(ctx)
+	if err != nil {
+		return err
+	} else if !authority.IsPublishedIn(trust.TLSUpdate) {
+		return errors.New("the repository has skipped it")
+	}
+	return s.Daemon.Credentials.ApplyTrustUpdate(trust.TLSUpdate)
+}
