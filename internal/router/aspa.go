@@ -2,6 +2,7 @@ package router
 
 import (
 	"fmt"
+	"sync"
 
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/router/ingress"
@@ -18,10 +19,11 @@ func newASPAMatcher(previous, next *aspa.Table) func(*ingress.Receiver, *rib.Rea
 	if previous == next {
 		return nil
 	}
+	getFilter := sync.OnceValue(func() *aspa.ChangeFilter { return aspa.NewChangeFilter(previous, next) })
 	var received policy.Attributes
 	return func(receiver *ingress.Receiver, tx *rib.ReadTx, path rib.PathID) bool {
 		tx.LoadReceived(path, &received)
-		return receiver.GetImport().IsAffectedByASPAs(&received, previous, next)
+		return receiver.GetImport().IsAffectedByASPAs(&received, previous, next, getFilter())
 	}
 }
 

@@ -63,10 +63,11 @@ func (i *Import) applyASPAState(match Match, state aspa.State) Match {
 }
 
 // IsAffectedByASPAs reports whether MatchASPAs can give another result for received under next than under previous.
-func (i *Import) IsAffectedByASPAs(received *Attributes, previous, next *aspa.Table) bool {
+func (i *Import) IsAffectedByASPAs(received *Attributes, previous, next *aspa.Table, filter *aspa.ChangeFilter) bool {
 	hops := received.appendDistinctHops(make([]uint32, 0, typicalPathLength))
 	all := Match{rules: 1<<maxRuleCount - 1}
-	return i.applyASPAState(all, i.verifyHops(hops, previous)) != i.applyASPAState(all, i.verifyHops(hops, next))
+	return filter.MayAffectPath(hops) &&
+		i.applyASPAState(all, i.verifyHops(hops, previous)) != i.applyASPAState(all, i.verifyHops(hops, next))
 }
 
 func (c *Chain) usesASPAState() bool {
