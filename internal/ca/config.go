@@ -55,6 +55,7 @@ type Config struct {
 	// ROAFile lists further ROA payloads, one "PREFIX [MAX_LENGTH [ORIGIN_ASN]]" per line.
 	ROAFile config.Path    `toml:"roa_file,omitempty"`
 	ROAs    []ROAConfig    `toml:"roa,omitempty"`
+	ASPAs   []ASPAConfig   `toml:"aspa,omitempty"`
 	Routers []RouterConfig `toml:"router,omitempty"`
 	// RemovedRouters is written by `ca decommission-router`.
 	RemovedRouters []RouterRemoval `toml:"removed_router,omitempty"`
@@ -113,6 +114,9 @@ func (c *Config) Validate() error {
 		if _, err := c.ROAs[index].buildPayload(c.ASN); err != nil {
 			return fmt.Errorf("[[roa]] %d: %w", index+1, config.AtIndex(err, "roa", index))
 		}
+	}
+	if _, err := c.buildASPAs(); err != nil {
+		return err
 	}
 	for index, removal := range c.RemovedRouters {
 		if removal.Name == "" || removal.Time.IsZero() {

@@ -26,6 +26,7 @@ type RouterRemoval struct {
 // newLoadedConfig leaves Version.ROAs to loadPayloads.
 func newLoadedConfig(settings *Config) *LoadedConfig {
 	version := memberlog.Version{Freeze: settings.Freeze}
+	version.ASPAs, _ = settings.buildASPAs() // Validate has checked them.
 	for _, router := range settings.Routers {
 		if router.ASN == settings.ASN {
 			router.ASN = 0

@@ -29,7 +29,7 @@ func checkRouterASNs(settings *Config, certificate *rpki.Certificate) error {
 
 // checkResources checks the configuration against the CA's certificate and the files of its host.
 func (f *loadedFiles) checkResources() error {
-	return cmp.Or(checkRouterASNs(f.Config, f.issuer.Certificate), f.checkROAs(), CheckCommands(f.Config))
+	return cmp.Or(checkRouterASNs(f.Config, f.issuer.Certificate), f.checkROAs(), f.checkASPAs(), CheckCommands(f.Config))
 }
 
 // CheckCommands returns an error that names each command of an external router that cannot be run.

@@ -19,6 +19,7 @@ type Version struct {
 	Routers  Routers   `json:"routers,omitempty"`
 	Removals []Removal `json:"removals,omitempty"`
 	ROAs     ROAs      `json:"roas,omitempty"`
+	ASPAs    ASPAs     `json:"aspas,omitempty"`
 	Freeze   bool      `json:"freeze,omitempty"`
 }
 
@@ -34,6 +35,7 @@ func (a Author) PlanReload(state State, applied, file Version) (events []authori
 		events = append(events, a.RemoveRouter(name))
 	}
 	events = append(events, a.changeROAs(roaChange{file.ROAs.RemovePayloads(applied.ROAs), applied.ROAs.RemovePayloads(file.ROAs)})...)
+	events = append(events, a.planASPAs(state.ASPAs, applied.ASPAs, file.ASPAs)...)
 	if file.Freeze != applied.Freeze && (file.Freeze || state.Freeze != FreezeRequested) {
 		events = append(events, a.SetFreeze(file.Freeze))
 	}
@@ -78,6 +80,7 @@ func listRemovedNames(applied, file Version) (names []string) {
 // router which is absent at a start stays enrolled.
 func (a Author) PlanStart(state State, applied, file Version) (events []authority.Event, next Version) {
 	next = Version{Removals: file.Removals, ROAs: applied.ROAs.AddPayloads(file.ROAs), Freeze: applied.Freeze || file.Freeze}
+	next.ASPAs = addStartProviders(state.ASPAs, applied.ASPAs, file.ASPAs)
 	var listed Routers
 	for _, router := range file.Routers {
 		if previous, isApplied := applied.Routers.FindRouter(router.Name); isApplied {
@@ -93,7 +96,9 @@ func (a Author) PlanStart(state State, applied, file Version) (events []authorit
 // PlanReplacement returns the events that make state equal to file. They end no freeze that a command has set.
 func (a Author) PlanReplacement(state State, file Version) []authority.Event {
 	file.Removals = nil
-	return a.PlanReload(state, Version{Routers: state.Routers, ROAs: state.ROAs, Freeze: state.IsFrozen()}, file)
+	applied := Version{Routers: state.Routers, ROAs: state.ROAs, Freeze: state.IsFrozen()}
+	applied.ASPAs = state.ASPAs.selectConfigured(file.ASPAs)
+	return a.PlanReload(state, applied, file)
 }
 
 // DescribeDifferences returns one phrase for each change that PlanReplacement would make.
@@ -107,6 +112,7 @@ func DescribeDifferences(state State, file Version) (differences []string) {
 	}
 	addPayloads("add", file.ROAs.RemovePayloads(state.ROAs))
 	addPayloads("withdraw", state.ROAs.RemovePayloads(file.ROAs))
+	differences = append(differences, describeASPADifferences(state.ASPAs, file.ASPAs)...)
 	if file.Freeze && !state.IsFrozen() {
 		differences = append(differences, "freeze the schedule")
 	} else if !file.Freeze && state.Freeze == FreezeConfigured {

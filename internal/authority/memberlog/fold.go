@@ -30,6 +30,8 @@ func (s State) ApplyEvents(events []authority.Event) State {
 		case KindROAsChanged:
 			change := decodeData[roaChange](event)
 			s.ROAs = s.ROAs.RemovePayloads(change.Removed).AddPayloads(change.Added)
+		case KindASPAChanged:
+			s.ASPAs = s.ASPAs.applyEvent(event)
 		case ledger.KindFrozen:
 			if event.Actor != ActorConfiguration {
 				s.Freeze = FreezeRequested
@@ -84,6 +86,8 @@ func (Fold) GetSubject(event authority.Event) string {
 		return "freeze"
 	case KindROAsChanged:
 		return "roas"
+	case KindASPAChanged:
+		return getASPASubject(event)
 	}
 	return ""
 }

@@ -84,6 +84,7 @@ type Certificate struct {
 type State struct {
 	Routers Routers `json:"routers,omitempty"`
 	ROAs    ROAs    `json:"roas,omitempty"`
+	ASPAs   ASPAs   `json:"aspas,omitempty"`
 	Freeze  Freeze  `json:"freeze,omitempty"`
 	// Certificates is in order of issue.
 	Certificates []Certificate `json:"certificates,omitempty"`

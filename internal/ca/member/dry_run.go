@@ -64,7 +64,7 @@ func (m *member) prepareDryRun(routerName string) (router *managedRouter, settin
 func (m *member) checkSigner(ctx context.Context, settings ca.RouterConfig) error {
 	ctx, cancel := context.WithTimeout(ctx, signerCheckTimeout)
 	defer cancel()
-	client := m.newRouterClient(settings)
+	client := newRouterClient(m.Node, m.connections, settings)
 	defer client.closeConnections()
 	return client.sendRequest(ctx, http.MethodGet, api.PathSigningKey, nil, nil)
 }

@@ -26,6 +26,7 @@ var errQuarantineWithoutEmergency = httpapi.Errorf(http.StatusBadRequest, "quara
 func (m *member) registerHandlers() {
 	mux := m.Daemon.Mux
 	allowWrite := httpapi.AllowSameNetwork(identity.RoleOperator)
+	m.registerASPAHandlers()
 	httpapi.HandleJSON(mux, "POST "+api.PathRollovers, allowWrite, m.handleRolloverRequest)
 	httpapi.HandleJSON(mux, "POST "+api.PathRolloverDryRun, allowWrite, m.handleDryRun)
 	httpapi.HandleJSON(mux, "POST "+api.PathKeyRevoke, allowWrite, m.handleKeyRevocation)

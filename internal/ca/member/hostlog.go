@@ -21,6 +21,7 @@ import (
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/reverse"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
@@ -45,6 +46,8 @@ type hostLog struct {
 	*logclient.Log[memberlog.State]
 	node   *ca.Node
 	author memberlog.Author
+	// connections holds those of the routers that dial this host.
+	connections *reverse.Registry
 	// queued wakes runSubmissions, and changed runComparisons.
 	queued, changed chan struct{}
 	file            atomic.Pointer[memberlog.Version]
@@ -131,7 +134,12 @@ func (h *hostLog) enqueueEvents(events ...authority.Event) error {
 func (h *hostLog) applyReload(ctx context.Context, file memberlog.Version) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if err := h.submitEvents(h.author.PlanReload(h.predictState(), h.applied.Version, file), file); err != nil {
+	state := h.predictState()
+	events := h.author.PlanReload(state, h.applied.Version, file)
+	if err := h.checkASPAEvents(ctx, state, events); err != nil {
+		return err
+	}
+	if err := h.submitEvents(events, file); err != nil {
 		return err
 	}
 	h.file.Store(&file)
@@ -163,9 +171,13 @@ func (h *hostLog) handleReplacement(request *http.Request) (api.ConfigChanges, e
 		return api.ConfigChanges{}, httpapi.Errorf(http.StatusServiceUnavailable, "this CA has not read the member's state; nothing was changed")
 	}
 	file := *h.file.Load()
+	events := h.author.PlanReplacement(state, file)
+	if err := h.checkASPAEvents(request.Context(), state, events); err != nil {
+		return api.ConfigChanges{}, err
+	}
 	changes := api.ConfigChanges{Changes: append([]string{}, memberlog.DescribeDifferences(state, file)...)}
 	h.node.Daemon.Logger.Info("configuration applied", "actor", httpapi.GetCaller(request).String(), "change_count", len(changes.Changes))
-	if err := h.submitEvents(h.author.PlanReplacement(state, file), file); err != nil {
+	if err := h.submitEvents(events, file); err != nil {
 		return api.ConfigChanges{}, httpapi.Errorf(http.StatusInsufficientStorage, "%w", err)
 	}
 	if !h.waitForOutbox(request.Context(), ca.RecordTimeout) {
@@ -209,7 +221,7 @@ func (h *hostLog) runComparisons(ctx context.Context) error {
 		_, isKnown := h.getState()
 		state, file, movedNames := h.predictState(), h.file.Load(), h.movedNames.Load()
 		isCompared := file == comparedFile && state.Freeze == compared.Freeze && state.ROAs.IsIdentical(compared.ROAs) &&
-			slices.Equal(state.Routers, compared.Routers) && movedNames == comparedNames
+			slices.Equal(state.Routers, compared.Routers) && movedNames == comparedNames && state.ASPAs.Equal(compared.ASPAs)
 		if isKnown && !isCompared {
 			compared, comparedFile, comparedNames = state, file, movedNames
 			differences := memberlog.DescribeDifferences(state, ignoreAddresses(state, *file, *movedNames))
@@ -251,6 +263,7 @@ func openStandby(ctx context.Context, n *ca.Node) ([]func(context.Context) error
 	if err != nil {
 		return nil, err
 	}
+	h.connections = acceptRouterConnections(n, nil)
 	n.SetReloadHook(func(reloaded *ca.LoadedConfig) error { return h.applyReload(ctx, reloaded.Version) })
-	return append(h.listTasks(), acceptRouterConnections(n, nil).Run), nil
+	return append(h.listTasks(), h.connections.Run), nil
 }

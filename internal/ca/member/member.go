@@ -117,6 +117,7 @@ func runMember(ctx context.Context, n *ca.Node) error {
 	defer client.Close()
 	m.gates = newGateWatcher(n, report.NewClient(client.HTTP, n.Settings.Repository, n.Settings.Cycle.Duration()))
 	m.connections = acceptRouterConnections(n, m.wakeLink)
+	m.log.connections = m.connections
 	m.registerHandlers()
 	m.registerRouterMetrics()
 	n.Publisher.SetPublishFunc(m.log.publishObjects)

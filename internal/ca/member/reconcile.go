@@ -14,6 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/report"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/aspa"
 )
 
 const (
@@ -45,6 +46,7 @@ func (m *member) reconcileOutputs(events []api.KeyEvent, now time.Time) {
 		m.Publisher.SetROAs(m.state.ROAs)
 	}
 	m.log.setMovedRouters(m.listMovedRouters(routers))
+	m.updateASPAAlarm()
 	m.reconcileRevocations(routers)
 	m.reconcileGates(routers, now)
 	m.reconcilePublication(routers, m.selectCommitDelay(events))
@@ -88,6 +90,7 @@ func (m *member) applyEvidence(ctx context.Context, gates []api.GateQuery, evide
 
 func (m *member) reconcilePublication(routers []*managedRouter, commitDelay time.Duration) {
 	desired := &publisher.Desired{Certificates: map[string][]byte{}, RevokedSerials: map[string]time.Time{}}
+	desired.ASPAs = m.state.ASPAs.ListRecords()
 	revokedBySKI := map[model.SKI]bool{}
 	hasEmergency := false
 	for _, router := range routers {
@@ -105,7 +108,7 @@ func (m *member) reconcilePublication(routers []*managedRouter, commitDelay time
 	defer m.Publisher.SetEmergency(hasEmergency) // After SetDesired, so that the first publication has the revocation.
 	if previous := m.Publisher.GetDesired(); previous != nil &&
 		maps.EqualFunc(previous.Certificates, desired.Certificates, bytes.Equal) &&
-		maps.Equal(previous.RevokedSerials, desired.RevokedSerials) {
+		maps.Equal(previous.RevokedSerials, desired.RevokedSerials) && slices.EqualFunc(previous.ASPAs, desired.ASPAs, aspa.Record.Equal) {
 		m.log.setDecisions(m.listDecisions(), commitDelay)
 		return
 	}

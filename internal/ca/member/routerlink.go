@@ -16,6 +16,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/reverse"
 )
 
 // routerRequest is what a state machine asks of its router's link.
@@ -53,12 +54,12 @@ type routerClient struct {
 	status *api.SigningKeyStatus
 }
 
-func (m *member) newRouterClient(settings ca.RouterConfig) *routerClient {
-	expected := identity.Identity{ASN: m.Settings.ASN, Role: identity.RoleRouter, Name: settings.Name}
-	client := httpapi.NewClient(m.Daemon.Credentials, func(server identity.Identity) bool { return server == expected })
-	client.GetTime = m.Repository.EstimateTime
+func newRouterClient(n *ca.Node, connections *reverse.Registry, settings ca.RouterConfig) *routerClient {
+	expected := identity.Identity{ASN: n.Settings.ASN, Role: identity.RoleRouter, Name: settings.Name}
+	client := httpapi.NewClient(n.Daemon.Credentials, func(server identity.Identity) bool { return server == expected })
+	client.GetTime = n.Repository.EstimateTime
 	dialled := &httpapi.Client{
-		HTTP:    &http.Client{Transport: m.connections.NewTransport(settings.Name), CheckRedirect: client.HTTP.CheckRedirect},
+		HTTP:    &http.Client{Transport: connections.NewTransport(settings.Name), CheckRedirect: client.HTTP.CheckRedirect},
 		GetTime: client.GetTime,
 	}
 	return &routerClient{direct: client, dialled: dialled, address: settings.Address}
@@ -75,7 +76,7 @@ func (c *routerClient) closeConnections() { c.direct.Close() }
 
 // runRouterCalls polls a Pathseal router, and delivers and stops its keys, until ctx ends.
 func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link *routerLink) {
-	client := m.newRouterClient(link.settings)
+	client := newRouterClient(m.Node, m.connections, link.settings)
 	defer client.closeConnections()
 	cycle := m.Settings.Cycle.Duration()
 	backOff := retry.NewBackOff(computeMaxRetryDelay(cycle))
@@ -162,7 +163,7 @@ func (m *member) startRouterProbe(ctx context.Context, settings ca.RouterConfig)
 
 // waitForRouter returns once the router answers at settings.Address, or ctx ends.
 func (m *member) waitForRouter(ctx context.Context, settings ca.RouterConfig) {
-	client := m.newRouterClient(settings)
+	client := newRouterClient(m.Node, m.connections, settings)
 	defer client.closeConnections()
 	cycle := m.Settings.Cycle.Duration()
 	for clock.Sleep(ctx, computeMaxRetryDelay(cycle)) {

@@ -94,6 +94,9 @@ func (h *hostLog) importState(enrolments map[string]rollover.Enrolment, readBack
 	if !isInherited {
 		state.ROAs = state.ROAs.AddPayloads(file.ROAs)
 	}
+	if !readBack.HasPublishedROAs { // A network that is in service needs checkASPAEvents.
+		state.ASPAs = file.ASPAs
+	}
 	if freeze := member.Freeze; freeze.Position > member.Certification.Position {
 		state = state.ApplyEvents([]authority.Event{memberlog.Author{Actor: freeze.Actor}.SetFreeze(true)})
 	} else if isFrozen := file.Freeze && !isInherited; isFrozen || freeze.IsSet() {
