@@ -84,21 +84,21 @@ func (p *plan) writeFiles(ctx context.Context, reporter *progress.Reporter) erro
 	}
 	members := map[uint32]*identity.Authority{}
 	for _, network := range p.topology.Networks { // The root records each member before it is saved.
-		if members[network.ASN], err = root.CreateMemberWithTerms(network.ASN, p.selectTerms(network.ASN)); err != nil {
+		if members[network.ASN], err = root.CreateMember(network.ASN); err != nil {
 			return err
 		}
 	}
 	roas := p.formatROAs()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(runtime.GOMAXPROCS(0), minWriterCount))
-	group.Go(func() error { return p.writeNodes(root) })
+	group.Go(func() error { return p.writeNodes(root, root) })
 	for _, network := range p.topology.Networks {
 		group.Go(func() error {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
 			defer step.Add(1)
-			return p.writeNetwork(members[network.ASN], trustAnchor, network, roas[network.ASN])
+			return p.writeNetwork(root, members[network.ASN], trustAnchor, network, roas[network.ASN])
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -131,9 +131,9 @@ func (p *plan) resolveNetworkFile(asn uint32, name string) string {
 	return p.inventory.ResolvePath(getNetworkFile(asn, name))
 }
 
-func (p *plan) writeNetwork(member *identity.Authority, trustAnchor *anchor.TrustAnchor, network topology.Network, roas []byte) error {
+func (p *plan) writeNetwork(root, member *identity.Authority, trustAnchor *anchor.TrustAnchor, network topology.Network, roas []byte) error {
 	asn := network.ASN
-	if err := p.writeNodes(member); err != nil {
+	if err := p.writeNodes(root, member); err != nil {
 		return err
 	}
 	prefixPath := p.inventory.ResolvePath(p.inventory.FindNetwork(asn).PrefixFile)
@@ -149,7 +149,7 @@ func (p *plan) writeNetwork(member *identity.Authority, trustAnchor *anchor.Trus
 		return err
 	}
 	admission := anchor.Admission{ASN: asn, Prefixes: new(listPrefixes(network)), AdditionalASNs: new([]uint32)}
-	admission.Lifetime = p.selectTerms(asn).Lifetime
+	admission.Lifetime = p.selectMemberTerms(asn).Lifetime
 	if admission.Key, err = anchor.ParseMemberRequest(request, asn); err != nil {
 		return err
 	}
@@ -160,34 +160,31 @@ func (p *plan) writeNetwork(member *identity.Authority, trustAnchor *anchor.Trus
 	return ca.InstallCertificate(keyFile, p.resolveNetworkFile(asn, ca.CertificateFileName), certificate)
 }
 
-// selectTerms returns the default terms for a network that has no CA to renew its certificates.
-func (p *plan) selectTerms(asn uint32) (terms identity.Terms) {
-	if asn == identity.FederationASN || p.hasCA(asn) {
-		terms.Lifetime = p.options.CertificateLifetime
-	}
-	return terms
-}
-
 func (p *plan) hasCA(asn uint32) bool {
 	_, err := p.inventory.GetCA(asn)
 	return err == nil
 }
 
 // writeNodes writes the TLS files and configurations of the operator and nodes of one authority.
-func (p *plan) writeNodes(authority *identity.Authority) error {
+// The operator and the legacy routers, which have no Pathseal cache to renew through, keep the default lifetime.
+func (p *plan) writeNodes(root, longLived *identity.Authority) error {
 	m := p.inventory
-	asn := authority.ASN()
-	if _, err := authority.IssueFiles(m.GetOperatorDirectory(asn), identity.RoleOperator, "lab"); err != nil {
+	asn := longLived.ASN()
+	if _, err := longLived.IssueFiles(m.GetOperatorDirectory(asn), identity.RoleOperator, "lab"); err != nil {
+		return err
+	}
+	authority, err := p.applyTerms(root, longLived)
+	if err != nil {
 		return err
 	}
 	for _, node := range m.FilterNodes(func(node *inventory.Node) bool { return node.ASN == asn }) {
 		configPath := m.ResolvePath(node.ConfigFile)
 		tlsDirectory := filepath.Join(filepath.Dir(configPath), tlsDirectoryName)
-		request := identity.LeafRequest{Role: node.Role, Name: node.Name, Hosts: []string{node.Host}}
-		if node.Role != identity.RoleRouter || node.Signing { // A legacy router has no Pathseal cache to renew through.
-			request.Terms = p.selectTerms(asn)
+		issuer, request := longLived, identity.LeafRequest{Role: node.Role, Name: node.Name, Hosts: []string{node.Host}}
+		if node.Role != identity.RoleRouter || node.Signing {
+			issuer, request.Terms = authority, p.selectTerms(asn)
 		}
-		leaf, err := authority.IssueRequestedLeaf(request)
+		leaf, err := issuer.IssueRequestedLeaf(request)
 		if err != nil {
 			return err
 		}

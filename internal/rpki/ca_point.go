@@ -68,7 +68,16 @@ func estimateReissueInterval(manifest Validity, now time.Time) time.Duration {
 
 // ComputeRetentionStart returns when the trust anchor begins to copy the point's ROAs: at least minMargin before its expiry.
 func (p *CAPoint) ComputeRetentionStart(minMargin time.Duration, now time.Time) time.Time {
-	return computeRetentionStart(p.Manifest.Validity, p.ExpiresAt, minMargin, now)
+	return computeRetentionStart(selectRenewedValidity(p.issuer, p.Manifest.Validity), p.ExpiresAt, minMargin, now)
+}
+
+// selectRenewedValidity returns the shorter of a manifest's validity and its issuer's. A margin of one manifest reissue
+// could exceed the whole lifetime of a short certificate, however early that is renewed.
+func selectRenewedValidity(issuer *Certificate, manifest Validity) Validity {
+	if issuer.NotAfter.Sub(issuer.NotBefore) < manifest.NotAfter.Sub(manifest.NotBefore) {
+		return issuer.getValidity()
+	}
+	return manifest
 }
 
 func computeRetentionStart(manifest Validity, expiresAt time.Time, minMargin time.Duration, now time.Time) time.Time {

@@ -40,7 +40,7 @@ func (a *anchorDaemon) renewMembership(ctx context.Context, applicant identity.A
 			return nil
 		}
 		schedule := tlsauthority.GetResourceSchedule(member.Enrolment.Validity.NotAfter, applicant.Terms)
-		if schedule.ExpiresAt.Sub(now) > schedule.Lifetime/4*3 {
+		if !schedule.MayExtend(now) {
 			return nil
 		}
 		validity := publisher.ComputeValidity(now.Truncate(time.Second), schedule.Lifetime)

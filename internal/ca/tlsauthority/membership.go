@@ -11,9 +11,12 @@ import (
 // DefaultMemberLifetime is the validity of a member's resource certificate, unless its TLS authority states another.
 const DefaultMemberLifetime = 548 * 24 * time.Hour
 
+// MinMemberCycleCount is the shortest lifetime of a membership, in cycles. Routers stop signing three cycles before it expires.
+const MinMemberCycleCount = 10
+
 // GetResourceSchedule describes a member's resource certificate that expires at expiresAt. terms are those of its TLS authority.
 func GetResourceSchedule(expiresAt time.Time, terms identity.Terms) identity.Schedule {
-	return identity.Schedule{ExpiresAt: expiresAt, Lifetime: cmp.Or(terms.Lifetime, DefaultMemberLifetime)}
+	return identity.Schedule{ExpiresAt: expiresAt, Lifetime: cmp.Or(terms.Lifetime, DefaultMemberLifetime), IsIssuer: true}
 }
 
 // Membership is a member's TLS authority and resource certificate, which one request renews. It implements renewal.Certificate.

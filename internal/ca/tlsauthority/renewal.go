@@ -89,8 +89,13 @@ func (s *Service) renewLeaf(
 		return nil, fmt.Errorf("the certificate of %s expired at %s: issue it again", applicant, latest.ExpiresAt.Format(time.RFC3339))
 	}
 	// A repeated request gets the same expiry, so no holder can fill the log.
-	if time.Until(latest.ExpiresAt) > applicant.Schedule.Lifetime/4*3 {
+	if !latest.GetSchedule().MayExtend(time.Now()) {
 		expiresAt = latest.ExpiresAt
+	}
+	if limit := authority.GetSchedule().ExpiresAt; !limit.After(applicant.Schedule.ExpiresAt) {
+		return nil, fmt.Errorf("the TLS authority's own certificate expires at %s, and must be renewed first", limit.Format(time.RFC3339))
+	} else if !expiresAt.After(applicant.Schedule.ExpiresAt) {
+		return nil, fmt.Errorf("the renewal is not due before %s", latest.GetSchedule().GetRenewalTime().Format(time.RFC3339))
 	}
 	chainPEM, err := authority.RenewCertificate(applicant, expiresAt)
 	if err != nil {

@@ -189,11 +189,6 @@ func (a *Authority) InstallCertificate(certificatePEM, rootPEM []byte) error {
 
 // CreateMember runs the whole enrolment in one process, for labs and tests.
 func (a *Authority) CreateMember(asn uint32) (*Authority, error) {
-	return a.CreateMemberWithTerms(asn, Terms{})
-}
-
-// CreateMemberWithTerms is CreateMember with other terms than the default ones.
-func (a *Authority) CreateMemberWithTerms(asn uint32, terms Terms) (*Authority, error) {
 	member, err := NewMember(asn)
 	if err != nil {
 		return nil, err
@@ -202,7 +197,7 @@ func (a *Authority) CreateMemberWithTerms(asn uint32, terms Terms) (*Authority, 
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := a.SignMemberWithTerms(request, asn, terms)
+	certificate, err := a.SignMember(request, asn)
 	if err != nil {
 		return nil, err
 	}

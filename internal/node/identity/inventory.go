@@ -42,7 +42,7 @@ func DescribeChain(chainPEM []byte) (CertificateRecord, error) {
 
 // GetSchedule describes the recorded certificate, which must be a leaf.
 func (r CertificateRecord) GetSchedule() Schedule {
-	return Schedule{r.ExpiresAt, r.Terms.getRenewedLeafLifetime(), r.Terms.NoRenewal}
+	return Schedule{ExpiresAt: r.ExpiresAt, Lifetime: r.Terms.getRenewedLeafLifetime(), NoRenewal: r.Terms.NoRenewal}
 }
 
 // isSameCertificate reports whether one record is a renewal of the other. A record of an earlier release has no KeyDigest.

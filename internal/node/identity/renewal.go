@@ -41,14 +41,24 @@ type Schedule struct {
 	// Lifetime is that of a renewal.
 	Lifetime  time.Duration
 	NoRenewal bool
+	// IsIssuer means that the certificate limits the expiry of others, so that it must be renewed before them.
+	IsIssuer bool
 }
 
 func newSchedule(chain ...*x509.Certificate) Schedule {
-	return Schedule{findExpiry(chain), getRenewalLifetime(chain[0]), GetTerms(chain[0]).NoRenewal}
+	return Schedule{findExpiry(chain), getRenewalLifetime(chain[0]), GetTerms(chain[0]).NoRenewal, chain[0].IsCA}
 }
 
-// GetRenewalTime returns the time from which two thirds of Lifetime remain.
-func (s Schedule) GetRenewalTime() time.Time { return s.ExpiresAt.Add(-s.Lifetime / 3 * 2) }
+// GetRenewalTime returns the time from which two thirds of Lifetime remain, or three quarters of an issuer's.
+func (s Schedule) GetRenewalTime() time.Time {
+	if s.IsIssuer {
+		return s.ExpiresAt.Add(-s.Lifetime / 4 * 3)
+	}
+	return s.ExpiresAt.Add(-s.Lifetime / 3 * 2)
+}
+
+// MayExtend reports whether a CA extends the certificate at now. It does so a little early, for a holder whose clock is ahead.
+func (s Schedule) MayExtend(now time.Time) bool { return s.GetRenewalTime().Sub(now) < s.Lifetime/12 }
 
 // IsDue reports whether the certificate should be renewed now.
 func (s Schedule) IsDue() bool { return !s.NoRenewal && !time.Now().Before(s.GetRenewalTime()) }

@@ -2,6 +2,7 @@ package enrolment
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/netip"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/ca/anchor"
 	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki"
 )
@@ -82,6 +84,11 @@ func (f *Federation) answerRequest(
 	asn, terms := exchange.ASN, identity.Terms{Lifetime: exchange.Lifetime}
 	if err := terms.Validate(); err != nil {
 		return &config.InputError{Err: err}
+	}
+	cycle := cmp.Or(loadAnchorSettings(f.directory).Cycle.Duration(), daemon.DefaultCycle)
+	if terms.Lifetime != 0 && terms.Lifetime < tlsauthority.MinMemberCycleCount*cycle {
+		return config.InputErrorf("lifetime %s is below %d cycles of %s, so the member's routers could not sign",
+			terms.Lifetime, tlsauthority.MinMemberCycleCount, cycle)
 	}
 	request, err := readDocument(exchange.RequestPath, requestType, asn)
 	if err != nil {

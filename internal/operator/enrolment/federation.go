@@ -164,5 +164,9 @@ func (f *Federation) RetireTLSRoot(ctx context.Context) error {
 func (f *Federation) listPreviousRootHolders(root *identity.Authority, clients []identity.CertificateRecord) []string {
 	projection, _ := f.anchor.ProjectState() // The trust anchor replaces an unreadable copy.
 	certifiedASNs := slices.DeleteFunc(projection.ListASNs(), func(asn uint32) bool { return !projection.Members[asn].IsCertified() })
-	return root.ListPreviousRootHolders(slices.Concat(clients, projection.Nodes), certifiedASNs...)
+	// An operator whom another host has certified does not count: that host may be the intruder's.
+	nodes := slices.DeleteFunc(slices.Clone(projection.Nodes), func(node identity.CertificateRecord) bool {
+		return !node.Identity.Role.IsNode()
+	})
+	return root.ListPreviousRootHolders(slices.Concat(clients, nodes), certifiedASNs...)
 }

@@ -15,10 +15,11 @@ var ErrUnknownMembersDirectory = errors.New("cannot determine members_directory"
 
 // anchorSettings is the part of a federation's ca.toml that its commands use.
 type anchorSettings struct {
-	TrustAnchor      bool        `toml:"trust_anchor"`
-	KeyFile          config.Path `toml:"key_file"`
-	MembersDirectory config.Path `toml:"members_directory"`
-	Repository       []string    `toml:"repository"`
+	TrustAnchor      bool            `toml:"trust_anchor"`
+	KeyFile          config.Path     `toml:"key_file"`
+	MembersDirectory config.Path     `toml:"members_directory"`
+	Repository       []string        `toml:"repository"`
+	Cycle            config.Duration `toml:"cycle"`
 }
 
 // loadAnchorSettings returns zero settings unless the ca.toml in directory configures that directory's trust anchor.
