@@ -21,6 +21,12 @@ func (s *Session) HasHoldTimerExpired() bool {
 	return notification != nil && notification.Code == CodeHoldTimerExpired
 }
 
+// HasBFDFailed reports whether this speaker's BFD has ended the session.
+func (s *Session) HasBFDFailed() bool {
+	notification := findOutgoingNotification(s.Err())
+	return notification != nil && notification.Code == CodeCease && notification.Subcode == CeaseBFDDown
+}
+
 func (s *Session) closeIfStalledAt(now time.Duration) {
 	if stall := s.findStall(now); stall != nil {
 		s.Close(stall)

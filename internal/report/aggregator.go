@@ -68,6 +68,8 @@ type routerRecord struct {
 	foreignPeerHeldUntil time.Time
 	// wasResponsive is the router's state in the latest snapshot.
 	wasResponsive bool
+	// memberSnapshotNumber is that of the latest snapshot in which it had roleMember.
+	memberSnapshotNumber uint64
 }
 
 // Exemption releases a router from all gates until a time.

@@ -38,8 +38,11 @@ type gateEvaluation struct {
 	*snapshot
 	caller requester
 	query  api.GateQuery
-	// number is that of query.Probe.
-	number uint64
+	// registered, which may be nil, and number are those of query.Probe.
+	registered *registeredProbe
+	number     uint64
+	// awaited holds the routers whose answers the gate needs.
+	awaited routerSet
 	// nameLimit bounds each list of routers in the evidence.
 	nameLimit int
 	evidence  api.GateEvidence
@@ -58,16 +61,36 @@ func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, name
 		IsFederationReporting: query.Router != "" && e.isFederationReporting(),
 	}
 	var covered scope
-	if registered := a.findProbe(caller.asn, query); registered != nil {
-		covered, e.number = registered.scope, registered.number
+	if e.registered = a.findProbe(caller.asn, query); e.registered != nil {
+		covered, e.number = e.registered.scope, e.registered.number
 	} else {
 		covered = e.resolveScope(routerID{caller.asn, query.Router}, nil)
 	}
-	for _, index := range e.appendIndexes(make([]*routerIndex, 0, 4), covered) {
+	indexes := e.appendIndexes(make([]*routerIndex, 0, 4), covered)
+	if !e.hasKnownSessions() {
+		e.addIndexes(indexes)
+		isPreviousWaveComplete := e.registered == nil || !query.IsPreviousWavePartial
+		e.evidence.Quiescent = e.evidence.Quiescent && e.evidence.HoldoutCount == 0 && isPreviousWaveComplete
+		return e.evidence
+	}
+	e.evidence.AllowsPartialWave = true
+	unscoped := e
+	e.awaited = e.registered.waveScope.awaited
+	e.addIndexes(indexes)
+	e.evidence.Quiescent = e.evidence.HoldoutCount == 0 && e.isLastWave(indexes)
+	if e.evidence.HoldoutCount == 0 && !e.evidence.Quiescent && e.awaited != nil && now.Sub(e.registered.startedAt) < a.getReportSkew() {
+		// A router that misses a wave becomes unverified, which would widen the later ones.
+		unscoped.addIndexes(indexes)
+		unscoped.evidence.Quiescent = false
+		return unscoped.evidence
+	}
+	return e.evidence
+}
+
+func (e *gateEvaluation) addIndexes(indexes []*routerIndex) {
+	for _, index := range indexes {
 		e.addIndex(index)
 	}
-	e.evidence.Quiescent = e.evidence.Quiescent && e.evidence.HoldoutCount == 0
-	return e.evidence
 }
 
 func (s *snapshot) isFederationReporting() bool {
@@ -200,44 +223,62 @@ func (e *gateEvaluation) addViews(group *routerGroup) {
 func (e *gateEvaluation) addAnswers(group *routerGroup) {
 	index, probe := group.indexAnswers(), e.query.Probe
 	routers := index.byWatermark
-	behindCount := sort.Search(len(routers), func(position int) bool { return routers[position].summary.through >= e.number })
+	behindCount := index.countBehind(e.number)
 	named, count := e.selectList(group)
 	unansweredCount, totals := behindCount, index.totals[behindCount]
-	var dependentCount, routeCount int
-	isQuiescent := true
+	var dependentCount, routeCount, releasedCount int
+	if e.awaited != nil {
+		totals = outputTotals{}
+		for _, v := range routers[:behindCount] {
+			if e.awaited.containsRouter(v) {
+				totals = totals.addRouter(v)
+			} else if _, isListed := findAnswer(v.report.Answers, probe); !isListed {
+				releasedCount++
+			}
+		}
+	}
+	isQuiescent, isRetaining := true, false
 	for _, listed := range index.listed[getProbeID(probe)] {
 		v, answer := listed.router, listed.answer
 		if v.summary.through < e.number {
 			unansweredCount--
-			totals.sentCount -= v.getDetails().SentCount
+			if e.awaited.containsRouter(v) {
+				totals.sentCount -= v.getDetails().SentCount
+			}
 		}
 		if answer.RouteCount == 0 {
 			isQuiescent = isQuiescent && answer.Quiescent
 			continue
 		}
-		totals = outputTotals{totals.sentCount + v.getDetails().SentCount, max(totals.holdTime, v.getDetails().HoldTime)}
 		if answer.RouteCount == unansweredRouteCount {
 			unansweredCount++
+			if !e.awaited.containsRouter(v) {
+				releasedCount++
+				continue
+			}
 		} else {
 			dependentCount++
 			routeCount += answer.RouteCount
+			isRetaining = isRetaining || len(v.getDetails().RetainedPeerIDs) > 0
 		}
+		totals = totals.addRouter(v)
 		if len(*named) < e.nameLimit {
 			*named = append(*named, e.describeRouter(v))
 		}
 	}
 	for position := 0; position < behindCount && len(*named) < e.nameLimit; position++ {
-		if _, isListed := findAnswer(routers[position].report.Answers, probe); !isListed {
+		if _, isListed := findAnswer(routers[position].report.Answers, probe); !isListed && e.awaited.containsRouter(routers[position]) {
 			*named = append(*named, e.describeRouter(routers[position]))
 		}
 	}
-	*count += unansweredCount + dependentCount
+	*count += unansweredCount - releasedCount + dependentCount
 	if evidence := &e.evidence; !e.isSkipped(group.groupKey) {
 		evidence.AnsweredCount += len(routers) - unansweredCount
 		evidence.DependentCount += dependentCount
 		evidence.RouteCount += routeCount
 		evidence.Quiescent = evidence.Quiescent && isQuiescent
-		if unansweredCount+dependentCount > 0 {
+		evidence.IsRetaining = evidence.IsRetaining || isRetaining
+		if unansweredCount-releasedCount+dependentCount > 0 {
 			evidence.SentCount += totals.sentCount
 			evidence.HoldTime = max(evidence.HoldTime, totals.holdTime)
 		}

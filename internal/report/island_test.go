@@ -41,6 +41,8 @@ func buildSessionReport(name string, sequence uint64, peers ...string) api.Route
 		switch state {
 		case "retained":
 			details.RetainedPeerIDs = append(details.RetainedPeerIDs, id)
+		case "timed-out":
+			details.FormerPeerIDs, details.TimedOutPeerIDs = append(details.FormerPeerIDs, id), append(details.TimedOutPeerIDs, id)
 		case "no-relay":
 			details.PeerIDs, details.RelayFlags = append(details.PeerIDs, id), append(details.RelayFlags, 0)
 		default:
@@ -91,6 +93,8 @@ func TestKilledRouterLeavesTheIslandWithItsLastSessionAndStillLinksItsPeers(t *t
 	f.sendReport("a")
 	assert.Equal(t, "a b c", f.listAwaited())
 	f.sendReport("c", "b:retained")
+	assert.Equal(t, "a b c", f.listAwaited(), "b may yet report a reset of both sessions")
+	f.now = f.now.Add(maxReportSkew)
 	assert.Equal(t, "a c", f.listAwaited())
 
 	f.now = f.now.Add(testCycle)
@@ -109,10 +113,26 @@ func TestRoutersThatFailTogetherLeaveTheIslandWithTheirLastOuterSession(t *testi
 	f.sendReport("c", "b", "d")
 	f.sendReport("d", "c")
 	f.now = f.now.Add(time.Second)
-	f.sendReport("a")
+	f.sendReport("a", "b:timed-out")
 	assert.Equal(t, "a", f.listAwaited())
 	f.sendReport("d", "c")
 	assert.Equal(t, "a b c d", f.listAwaited(), "they run, and b has not noticed the failure")
+}
+
+func TestRoutersBehindAClosedSessionStayInTheDrain(t *testing.T) {
+	for _, peers := range [][]string{nil, {"b:retained"}} {
+		f := newIslandFixture()
+		f.sendReport("a", "b")
+		f.sendReport("b", "a", "c")
+		f.sendReport("c", "b")
+		f.now = f.now.Add(time.Second)
+		f.sendReport("a", peers...)
+		for range 3 {
+			evidence := f.EvaluateGate(64501, api.GateQuery{Router: "a", Probe: testProbe}, f.now)
+			assert.ElementsMatch(t, []string{"a", "b", "c"}, listNames(evidence.Holdouts))
+			f.now = f.now.Add(maxReportSkew)
+		}
+	}
 }
 
 func TestEndedSessionLinksItsRoutersUntilItHasLingered(t *testing.T) {
@@ -367,6 +387,7 @@ func TestSessionResetDoesNotRemoveADegradedRouterFromTheStageGate(t *testing.T) 
 		sendDegradedReport("a")
 		f.now = f.now.Add(time.Second)
 		f.sendReport("a")
+		f.now = f.now.Add(maxReportSkew)
 		assert.Equal(t, expected, f.listAwaited(), "after the peer's report")
 		sendDegradedReport()
 		assert.Equal(t, expected, f.listAwaited(), "after its own report")

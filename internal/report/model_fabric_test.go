@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -52,13 +53,13 @@ type modelEnd struct {
 	router *modelRouter
 	peer   *modelEnd
 	// session is nil once the router has noticed its end.
-	session        *modelSession
-	received, sent *modelRoute
-	isRetaining    bool
-	hasSentOldKey  bool
-	// unconsumedCount counts the updates that the peer has not consumed.
-	unconsumedCount      int
-	lastArrival, endedAt time.Time
+	session                    *modelSession
+	received, sent             *modelRoute
+	isRetaining                bool
+	hasSentOldKey, hasTimedOut bool
+	// unconsumedCount counts the updates that the peer has not consumed, and unconsumedOldCount those under the old key.
+	unconsumedCount, unconsumedOldCount int
+	lastArrival, endedAt                time.Time
 }
 
 type modelRouter struct {
@@ -69,12 +70,13 @@ type modelRouter struct {
 	restartedAt                 time.Time
 	incarnation, sequence       uint64
 	probes                      []api.Probe
-	// storeCount counts the routes under the old key since the first probe. zeroCounts holds it at each wave's first zero.
-	storeCount int
-	isPinned   bool
-	zeroCounts map[uint64]int
-	lastReport api.RouterReport
-	cache      *modelCache
+	// activityCount counts the routes under the old key that it has sent, and those that it has stored since the first probe.
+	// firstCounts holds it at each wave's first answer that was zero or quiescent, and -1 before that.
+	activityCount int
+	isPinned      bool
+	firstCounts   map[uint64]int
+	lastReport    api.RouterReport
+	cache         *modelCache
 	// wasInIsland means that sessions have linked it to the signer at some time since the switch.
 	wasInIsland bool
 }
@@ -103,7 +105,8 @@ func (m *fabricModel) connectLink(link *modelLink) {
 	link.session = session
 	for _, end := range link.ends {
 		m.endSession(end, true)
-		end.session, end.sent, end.hasSentOldKey, end.unconsumedCount, end.lastArrival = session, nil, false, 0, m.now
+		end.session, end.sent, end.hasSentOldKey, end.hasTimedOut, end.lastArrival = session, nil, false, false, m.now
+		end.unconsumedCount, end.unconsumedOldCount = 0, 0
 	}
 	for _, end := range link.ends {
 		m.advertiseRoute(end.router)
@@ -123,9 +126,11 @@ func (m *fabricModel) failLink(link *modelLink) {
 	}
 	session.hasFailed = true
 	for _, end := range link.ends {
-		isGraceful := m.random.IntN(3) > 0
-		m.schedule(time.Duration(m.random.IntN(2))*m.drawDuration(modelHoldTime), func() {
+		isGraceful, delay := m.random.IntN(3) > 0, time.Duration(m.random.IntN(2))*m.drawDuration(modelHoldTime)
+		m.schedule(cmp.Or(m.failureDelay, delay), func() {
 			if end.session == session {
+				end.hasTimedOut = !isGraceful && delay > 0
+				m.hasSessionTimedOut = m.hasSessionTimedOut || end.hasTimedOut
 				m.endSession(end, isGraceful)
 				m.advertiseRoute(end.router)
 				m.sendReport(end.router, false)
@@ -160,7 +165,7 @@ func (m *fabricModel) stopRouter(router *modelRouter) {
 		}
 		*end = modelEnd{router: router, peer: end.peer}
 	}
-	router.probes, router.storeCount, router.isPinned, router.zeroCounts = nil, 0, false, map[uint64]int{}
+	router.probes, router.activityCount, router.isPinned, router.firstCounts = nil, 0, false, map[uint64]int{}
 }
 
 func (m *fabricModel) startRouter(router *modelRouter) {
@@ -204,6 +209,10 @@ func (m *fabricModel) sendUpdate(end *modelEnd, route *modelRoute) {
 	session, receiver := end.session, end.peer
 	end.sent, end.hasSentOldKey = route, end.hasSentOldKey || route.usesOldKey()
 	end.unconsumedCount++
+	if route.usesOldKey() {
+		end.unconsumedOldCount++
+		end.router.activityCount++
+	}
 	if route != nil {
 		route = &modelRoute{route.isOld, append(slices.Clip(route.sessions), session)}
 	}
@@ -220,8 +229,11 @@ func (m *fabricModel) sendUpdate(end *modelEnd, route *modelRoute) {
 		}
 		end.unconsumedCount--
 		receiver.received, receiver.isRetaining = route, false
-		if route.usesOldKey() && receiver.router.isPinned {
-			receiver.router.storeCount++
+		if route.usesOldKey() {
+			end.unconsumedOldCount--
+			if receiver.router.isPinned {
+				receiver.router.activityCount++
+			}
 		}
 		m.advertiseRoute(receiver.router)
 		m.sendReport(receiver.router, false)
@@ -233,26 +245,33 @@ func (m *fabricModel) sendUpdate(end *modelEnd, route *modelRoute) {
 func (m *fabricModel) answerProbe(router *modelRouter, probe api.Probe) (answer api.ProbeAnswer, isReady bool) {
 	answer = api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: router.countOldRoutes()}
 	if !router.isPinned {
-		router.isPinned, router.storeCount = true, answer.RouteCount
+		router.isPinned = true
+		router.activityCount += answer.RouteCount
 	}
-	if answer.RouteCount > 0 {
-		return answer, true
+	if _, isKnown := router.firstCounts[probe.Wave]; !isKnown {
+		router.firstCounts[probe.Wave] = -1
 	}
 	lingerStart := m.now.Add(-modelCycle.SessionLinger())
-	mayHaveSentKey := router.restartedAt.After(lingerStart)
+	hasLostSession, hasUnconsumedOutput := router.restartedAt.After(lingerStart), false
 	for _, end := range router.ends {
-		if end.session != nil && end.hasSentOldKey && end.unconsumedCount > 0 {
-			return answer, false
-		}
-		mayHaveSentKey = mayHaveSentKey || end.session != nil && end.hasSentOldKey || end.endedAt.After(lingerStart)
+		awaitsResigns := end.peer.router.isForeign && end.hasSentOldKey && end.unconsumedCount > 0 && answer.RouteCount == 0
+		hasUnconsumedOutput = hasUnconsumedOutput || end.session != nil && (end.unconsumedOldCount > 0 || awaitsResigns)
+		hasLostSession = hasLostSession || end.endedAt.After(lingerStart)
 	}
-	if _, hasAnswered := router.zeroCounts[probe.Wave]; !hasAnswered {
-		router.zeroCounts[probe.Wave] = router.storeCount
+	if hasUnconsumedOutput {
+		return answer, answer.RouteCount > 0
 	}
-	if count, hasAnswered := router.zeroCounts[probe.PreviousWave]; hasAnswered {
-		answer.Quiescent = count == router.storeCount
-	} else {
-		answer.Quiescent = probe.PreviousWave != 0 && router.storeCount == 0 && !mayHaveSentKey
+	switch count, isKnown := router.firstCounts[probe.PreviousWave]; {
+	case probe.PreviousWave == 0:
+	case isKnown && count >= 0:
+		answer.Quiescent = count == router.activityCount
+	case answer.RouteCount > 0:
+		answer.Quiescent = isKnown
+	default:
+		answer.Quiescent = router.activityCount == 0 && !hasLostSession
+	}
+	if router.firstCounts[probe.Wave] < 0 && isFlushed(answer) {
+		router.firstCounts[probe.Wave] = router.activityCount
 	}
 	return answer, true
 }
@@ -279,6 +298,9 @@ func (m *fabricModel) buildReport(router *modelRouter) api.RouterReport {
 			details.RetainedPeerIDs = append(details.RetainedPeerIDs, id)
 		case m.now.Sub(end.endedAt) < modelCycle.SessionLinger():
 			details.FormerPeerIDs = append(details.FormerPeerIDs, id)
+			if end.hasTimedOut {
+				details.TimedOutPeerIDs = append(details.TimedOutPeerIDs, id)
+			}
 		}
 	}
 	return report

@@ -18,6 +18,7 @@ import (
 var (
 	modelScheduleCount = flag.Uint64("model-schedules", 500, "number of schedules that each test on the fabric model runs")
 	modelFirstSeed     = flag.Uint64("model-first-seed", 1, "seed of the first of those schedules")
+	modelRouterCount   = flag.Int("model-routers", 7, "most routers in a schedule of TestIslandGatesOnModel")
 )
 
 // modelMessageDelay bounds each step of the reporting path.
@@ -28,7 +29,7 @@ const modelMessageDelay = 200 * time.Millisecond
 func TestIslandGatesOnModel(t *testing.T) {
 	var completeCount, strictCount int
 	forEachSeed(t, func(m *fabricModel) {
-		m.createFabric(3+m.random.IntN(5), m.random.IntN(4) == 0)
+		m.createFabric(3+m.random.IntN(*modelRouterCount-2), m.random.IntN(4) == 0)
 		for range m.random.IntN(14) {
 			delay := m.drawDuration(m.faultPeriod)
 			if m.random.IntN(2) == 0 { // The gates of a healthy island take a few seconds.
@@ -70,6 +71,46 @@ func TestRouterThatDiesDelaysAGateOnlyUntilItsSessionsAndRoutesHaveEndedOnModel(
 	})
 }
 
+// Routers keep failing, so that every wave lacks some answers. Those that fail after they have drained must not hold the gate.
+func TestLaterFailuresDoNotHoldADrainOnModel(t *testing.T) {
+	forEachSeed(t, func(m *fabricModel) {
+		if m.random.IntN(10) > 0 { // A schedule has ten times as many routers as the other tests'.
+			return
+		}
+		m.maxUpdateDelay, m.partialWaveInterval, m.failureDelay = modelMessageDelay, 2*time.Second, modelHoldTime
+		m.createFabric(2, false)
+		for _, link := range m.links {
+			m.connectLink(link)
+		}
+		retaining := m.addLeaf(m.routers[1])
+		m.schedule(m.requestDelay+time.Millisecond, func() { m.retainRoute(retaining) })
+		for index := range 60 {
+			leaf := m.addLeaf(m.routers[index%2])
+			m.schedule(m.requestDelay+6*time.Second+time.Duration(index)*modelHoldTime/4, func() { m.stopRouter(leaf) })
+		}
+		m.runRollover(modelRestartTime + 15*time.Second)
+		m.check(m.now.Sub(testStart) > m.requestDelay+modelRestartTime, "the retained route did not hold the drain")
+	})
+}
+
+// addLeaf adds a router whose only session is with provider.
+func (m *fabricModel) addLeaf(provider *modelRouter) *modelRouter {
+	router := m.addRouter()
+	link := m.addLink(router, provider)
+	m.sendMessage(func() { m.connectLink(link) })
+	return router
+}
+
+// retainRoute ends the only session of leaf at both ends, under graceful restart.
+func (m *fabricModel) retainRoute(leaf *modelRouter) {
+	link := leaf.ends[0].session.link
+	link.session.hasFailed = true
+	for _, end := range link.ends {
+		m.endSession(end, true)
+		m.sendReport(end.router, false)
+	}
+}
+
 func forEachSeed(t *testing.T, run func(*fabricModel)) {
 	t.Parallel()
 	for seed := *modelFirstSeed; seed < *modelFirstSeed+*modelScheduleCount; seed++ {
@@ -79,6 +120,7 @@ func forEachSeed(t *testing.T, run func(*fabricModel)) {
 		m.maxUpdateDelay = m.drawDuration([]time.Duration{time.Second, 20 * time.Second, 300 * time.Second}[m.random.IntN(3)])
 		m.requestDelay = 10*time.Second + m.drawDuration(60*time.Second)
 		m.faultPeriod = m.requestDelay + m.drawDuration(10*time.Second+2*m.maxUpdateDelay)
+		m.partialWaveInterval = m.drawDuration([]time.Duration{time.Second, 10 * time.Second}[m.random.IntN(2)])
 		run(m)
 		require.Empty(t, m.violation, "seed %d", seed)
 	}
@@ -106,6 +148,8 @@ type fabricModel struct {
 	actions []modelAction // the earliest last
 
 	maxUpdateDelay, requestDelay, faultPeriod time.Duration
+	// failureDelay, unless it is 0, is when both ends notice the failure of a session.
+	failureDelay time.Duration
 
 	routers   []*modelRouter
 	links     []*modelLink
@@ -117,12 +161,15 @@ type fabricModel struct {
 	// foreignPeerRouters is what the leaders have stored.
 	foreignPeerRouters []uint64
 
-	publishedAt, switchedAt     time.Time
-	probe                       api.Probe
-	isRevoked, hasRouterStopped bool
-	hasLeaderChanged            bool
-	completeCount, strictCount  int
-	violation                   string
+	publishedAt, switchedAt                                     time.Time
+	probe                                                       api.Probe
+	isRevoked, hasRouterStopped                                 bool
+	hasLeaderChanged, hasSessionTimedOut, isPreviousWavePartial bool
+	// waveStartedAt and partialWaveInterval decide when the CA starts a wave despite holdouts.
+	waveStartedAt              time.Time
+	partialWaveInterval        time.Duration
+	completeCount, strictCount int
+	violation                  string
 }
 
 func (m *fabricModel) check(holds bool, format string, arguments ...any) {
@@ -156,23 +203,34 @@ func (m *fabricModel) repeat(interval time.Duration, run func()) {
 func (m *fabricModel) createFabric(routerCount int, hasForeignRouter bool) {
 	first := len(m.routers)
 	for index := first; index < first+routerCount; index++ {
-		router := &modelRouter{id: routerID{testASN + uint32(index), fmt.Sprint("r", index)}, zeroCounts: map[uint64]int{}}
-		router.cache = &modelCache{identity: identity.Identity{ASN: router.id.asn}}
-		for _, peer := range m.routers[first:] {
+		router := m.addRouter()
+		for _, peer := range m.routers[first:index] {
 			if m.random.IntN(index-first) == 0 || peer == m.routers[index-1] && len(router.ends) == 0 {
-				link := &modelLink{ends: [2]*modelEnd{{router: router}, {router: peer}}}
-				link.ends[0].peer, link.ends[1].peer = link.ends[1], link.ends[0]
-				router.ends, peer.ends, m.links = append(router.ends, link.ends[0]), append(peer.ends, link.ends[1]), append(m.links, link)
+				link := m.addLink(router, peer)
 				if m.random.IntN(6) > 0 {
 					m.sendMessage(func() { m.connectLink(link) })
 				}
 			}
 		}
-		m.routers = append(m.routers, router)
-		m.sendMessage(func() { m.sendReport(router, true) })
-		m.schedule(m.drawDuration(time.Second), func() { m.repeat(modelCycle.PollInterval(), func() { m.sendReport(router, true) }) })
 	}
 	m.routers[first+1+m.random.IntN(routerCount-1)].isForeign = hasForeignRouter
+}
+
+func (m *fabricModel) addRouter() *modelRouter {
+	index := len(m.routers)
+	router := &modelRouter{id: routerID{testASN + uint32(index), fmt.Sprint("r", index)}, firstCounts: map[uint64]int{}}
+	router.cache = &modelCache{identity: identity.Identity{ASN: router.id.asn}}
+	m.routers = append(m.routers, router)
+	m.sendMessage(func() { m.sendReport(router, true) })
+	m.schedule(m.drawDuration(time.Second), func() { m.repeat(modelCycle.PollInterval(), func() { m.sendReport(router, true) }) })
+	return router
+}
+
+func (m *fabricModel) addLink(router, peer *modelRouter) *modelLink {
+	link := &modelLink{ends: [2]*modelEnd{{router: router}, {router: peer}}}
+	link.ends[0].peer, link.ends[1].peer = link.ends[1], link.ends[0]
+	router.ends, peer.ends, m.links = append(router.ends, link.ends[0]), append(peer.ends, link.ends[1]), append(m.links, link)
+	return link
 }
 
 func (m *fabricModel) injectFault(routers []*modelRouter, links []*modelLink) {
@@ -342,17 +400,19 @@ func (m *fabricModel) queryGate() {
 	query := api.GateQuery{Router: "r0", Position: testPosition, Silent: api.SilentAwaited}
 	phaseStart := m.publishedAt
 	if !m.switchedAt.IsZero() {
-		query, phaseStart = api.GateQuery{Router: "r0", Probe: m.probe}, m.switchedAt
+		query, phaseStart = api.GateQuery{Router: "r0", Probe: m.probe, IsPreviousWavePartial: m.isPreviousWavePartial}, m.switchedAt
 	}
 	query.NeedsKnownExtent = (m.switchedAt.IsZero() || m.probe.PreviousWave != 0) && m.now.Sub(phaseStart) < modelCycle.FreshnessLimit()
 	m.leader.SetProbes(testASN, []api.GateQuery{query}, m.now, m.now.Add(time.Hour))
 	evidence := m.leader.EvaluateGate(testASN, query, m.now)
 	m.publishProbes()
+	isPartialWaveDue := evidence.AllowsPartialWave && m.now.Sub(m.waveStartedAt) > m.partialWaveInterval+m.waveStartedAt.Sub(m.switchedAt)/2
 	switch {
-	case !evidence.IsOpen(query):
+	case !evidence.IsOpen(query) && !isPartialWaveDue:
 	case m.switchedAt.IsZero():
 		m.checkSwitch()
 		m.switchedAt, m.origin, m.probe = m.now, &modelRoute{}, api.Probe{Key: testProbe.Key, Wave: 1}
+		m.waveStartedAt = m.now
 		m.markIsland()
 		m.advertiseRoute(m.routers[0])
 	case evidence.Quiescent:
@@ -364,6 +424,7 @@ func (m *fabricModel) queryGate() {
 		}
 	default:
 		m.probe.PreviousWave, m.probe.Wave = m.probe.Wave, m.probe.Wave+1
+		m.waveStartedAt, m.isPreviousWavePartial = m.now, evidence.IsPartial()
 	}
 	m.schedule(m.drawDuration(2*modelMessageDelay+m.now.Sub(phaseStart)/50), m.queryGate)
 }
@@ -401,6 +462,8 @@ func (m *fabricModel) checkRevocation() {
 			m.check(!route.isIntact(), "%s has a route under the old key", router.id.name)
 			isHidden := slices.ContainsFunc(m.routers, func(other *modelRouter) bool { return m.mayLookDead(other) && route.crosses(other) })
 			m.check(!isStrict || isHidden || !router.wasInIsland, "%s has a route under the old key from a failed session", router.id.name)
+			isInformed := isStrict && router.wasInIsland && !m.hasSessionTimedOut && !m.mayLookDead(router)
+			m.check(!isInformed, "%s reports, and has a route under the old key from behind a closed session", router.id.name)
 		}
 	}
 }

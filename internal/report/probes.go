@@ -39,6 +39,9 @@ type registeredProbe struct {
 	scope                scope
 	islandIDs            []uint64
 	startedAt, expiresAt time.Time
+	// snapshotNumber is that of the snapshot at startedAt.
+	snapshotNumber uint64
+	waveScope      waveScope
 }
 
 // probeRegistry holds the active probes.
@@ -91,7 +94,7 @@ func (a *Aggregator) registerProbe(probe api.Probe, covered scope, now time.Time
 	a.probeVersion++
 	return &registeredProbe{
 		Probe: probe, asn: covered.signer.asn, number: a.probeVersion, scope: covered,
-		islandIDs: listIslandIDs(a.snapshot.listIslands(covered)), startedAt: now,
+		islandIDs: listIslandIDs(a.snapshot.listIslands(covered)), startedAt: now, snapshotNumber: a.snapshotCount,
 	}
 }
 
@@ -104,12 +107,12 @@ func (a *Aggregator) SetProbes(asn uint32, gates []api.GateQuery, now, expiresAt
 		if gate.Probe.Wave == 0 || next[gate.Probe.Wave] != nil || len(next) == capacity {
 			continue
 		}
-		current := a.refreshSnapshot(now)
+		a.refreshSnapshot(now)
 		probe := gate.Probe
 		probe.KeepsSignatures, probe.CountOnly = !gate.AllowsFallback, false
 		registered := a.findProbe(asn, gate)
 		if registered == nil || registered.Probe != probe {
-			registered = a.registerProbe(probe, current.inheritScope(previous, probe, routerID{asn, gate.Router}), now)
+			registered = a.registerWave(previous, probe, routerID{asn, gate.Router}, now)
 		}
 		registered.expiresAt = expiresAt
 		next[probe.Wave] = registered
@@ -124,13 +127,22 @@ func (a *Aggregator) SetProbes(asn uint32, gates []api.GateQuery, now, expiresAt
 	}
 }
 
-func (s *snapshot) inheritScope(previous map[uint64]*registeredProbe, probe api.Probe, signer routerID) scope {
+// registerWave continues the same wave with other flags, or the previous one, if it is among the network's probes.
+func (a *Aggregator) registerWave(probes map[uint64]*registeredProbe, probe api.Probe, signer routerID, now time.Time) *registeredProbe {
 	for _, wave := range []uint64{probe.Wave, probe.PreviousWave} {
-		if earlier := previous[wave]; earlier != nil && earlier.Key == probe.Key && earlier.scope.signer == signer {
-			return earlier.scope
+		earlier := probes[wave]
+		if earlier == nil || earlier.Key != probe.Key || earlier.scope.signer != signer {
+			continue
 		}
+		registered := a.registerProbe(probe, earlier.scope, now)
+		if wave == probe.Wave {
+			registered.waveScope, registered.snapshotNumber = earlier.waveScope, earlier.snapshotNumber
+		} else {
+			registered.waveScope = a.snapshot.deriveWaveScope(earlier)
+		}
+		return registered
 	}
-	return s.resolveScope(signer, nil)
+	return a.registerProbe(probe, a.snapshot.resolveScope(signer, nil), now)
 }
 
 // readdressProbes moves the probes to a new snapshot.
@@ -138,9 +150,18 @@ func (a *Aggregator) readdressProbes(current *snapshot) {
 	a.forEachProbe(func(registered *registeredProbe) {
 		registered.scope = current.resolveScope(registered.scope.signer, registered.scope.components)
 		islands := current.listIslands(registered.scope)
-		hasGrown := slices.ContainsFunc(islands, func(owner *island) bool {
-			return slices.ContainsFunc(owner.origins, func(id uint64) bool { return !slices.Contains(registered.islandIDs, id) })
-		})
+		hasGrown := false
+		for _, owner := range islands {
+			for id, vertices := range owner.origins {
+				if slices.Contains(registered.islandIDs, id) {
+					continue
+				}
+				hasGrown = true
+				for _, v := range vertices {
+					registered.waveScope.addJoiner(v)
+				}
+			}
+		}
 		if ids := listIslandIDs(islands); hasGrown || !slices.Equal(ids, registered.islandIDs) {
 			a.probeVersion++
 			registered.islandIDs = ids

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 	"time"
 	"unique"
 
@@ -71,6 +72,15 @@ type answerIndex struct {
 type outputTotals struct {
 	sentCount uint64
 	holdTime  time.Duration
+}
+
+func (t outputTotals) addRouter(v *vertex) outputTotals {
+	return outputTotals{t.sentCount + v.getDetails().SentCount, max(t.holdTime, v.getDetails().HoldTime)}
+}
+
+// countBehind returns how many routers, the first of byWatermark, have a watermark below number.
+func (x *answerIndex) countBehind(number uint64) int {
+	return sort.Search(len(x.byWatermark), func(position int) bool { return x.byWatermark[position].summary.through >= number })
 }
 
 type listedAnswer struct {
@@ -170,8 +180,7 @@ func (g *routerGroup) indexAnswers() *answerIndex {
 	}
 	slices.SortStableFunc(index.byWatermark, func(x, y *vertex) int { return cmp.Compare(x.summary.through, y.summary.through) })
 	for count, v := range index.byWatermark {
-		details, totals := v.getDetails(), index.totals[count]
-		index.totals = append(index.totals, outputTotals{totals.sentCount + details.SentCount, max(totals.holdTime, details.HoldTime)})
+		index.totals = append(index.totals, index.totals[count].addRouter(v))
 		for position := range v.report.Answers {
 			answer := &v.report.Answers[position]
 			index.listed[getAnswerID(answer)] = append(index.listed[getAnswerID(answer)], listedAnswer{v, answer})

@@ -28,10 +28,13 @@ type session struct {
 	peerID  uint64
 	state   sessionState
 	isRelay bool
+	// hasTimedOut means that the path to the peer has failed. See api.RouterDetails.TimedOutPeerIDs.
+	hasTimedOut bool
 	// claimedAt is when the router first reported an established session.
 	claimedAt time.Time
-	// lastClaimedAt is when the router last reported as established a session that has ended since, or zero.
-	lastClaimedAt time.Time
+	// lastClaimedAt is when the router last reported as established a session that has ended since, and endedAt
+	// when it first did not. Both are zero if it has never reported the session as established to this leader.
+	lastClaimedAt, endedAt time.Time
 	// expiresAt is set for a session that the router no longer lists.
 	expiresAt time.Time
 }
@@ -58,7 +61,8 @@ func (s *routerState) getLastClaimTime(entry *session) time.Time {
 
 func haveSameSessions(x, y *api.RouterDetails) bool {
 	return slices.Equal(x.PeerIDs, y.PeerIDs) && slices.Equal(x.RelayFlags, y.RelayFlags) &&
-		slices.Equal(x.RetainedPeerIDs, y.RetainedPeerIDs) && slices.Equal(x.FormerPeerIDs, y.FormerPeerIDs)
+		slices.Equal(x.RetainedPeerIDs, y.RetainedPeerIDs) && slices.Equal(x.FormerPeerIDs, y.FormerPeerIDs) &&
+		slices.Equal(x.TimedOutPeerIDs, y.TimedOutPeerIDs)
 }
 
 // updateSessions follows a new report. It keeps for linger the sessions that a restart has made
@@ -92,7 +96,15 @@ func (s *routerState) updateSessions(previous *routerState, linger time.Duration
 	for index := range s.sessions {
 		entry := &s.sessions[index]
 		if earlier := findSession(previous.sessions, entry.peerID); earlier != nil && entry.state != sessionEstablished {
-			entry.lastClaimedAt = previous.getLastClaimTime(earlier)
+			entry.lastClaimedAt, entry.endedAt = previous.getLastClaimTime(earlier), earlier.endedAt
+			if earlier.state == sessionEstablished {
+				entry.endedAt = now
+			}
+		}
+	}
+	for _, id := range details.TimedOutPeerIDs {
+		if entry := findSession(s.sessions, id); entry != nil {
+			entry.hasTimedOut = entry.state == sessionEnded
 		}
 	}
 	if hasChanged {

@@ -35,8 +35,10 @@ type island struct {
 	members, dormant *routerIndex
 	// degraded holds the awaitable routers without a role whose last report lists degraded networks.
 	degraded []*vertex
-	// origins holds the IDs that its routers' islands had in the previous snapshot. federationID stands for a new router.
-	origins []uint64
+	// nonMembers holds the enrolled vertices without roleMember.
+	nonMembers []*vertex
+	// origins holds its vertices by the ID that their island had in the previous snapshot. federationID stands for a new router.
+	origins map[uint64][]*vertex
 }
 
 // snapshot is the state of the routers at one moment. Evidence from an earlier snapshot is as safe as a delayed response.
@@ -53,14 +55,17 @@ type snapshot struct {
 	nextRefreshAt time.Time
 }
 
-func (a *Aggregator) isSnapshotOutdated() bool { return a.isTopologyOutdated || a.areReportsOutdated }
+// isSnapshotOutdated also holds while the snapshot awaits a report that a timeout will replace.
+func (a *Aggregator) isSnapshotOutdated() bool {
+	return a.isTopologyOutdated || a.areReportsOutdated || a.snapshot != nil && a.snapshot.awaitsReport
+}
 
 // refreshSnapshot returns a snapshot that lags the inputs by at most the intervals above.
 func (a *Aggregator) refreshSnapshot(now time.Time) *snapshot {
 	previous := a.snapshot
 	if previous != nil {
 		age := now.Sub(previous.now)
-		isDue := a.isTopologyOutdated || age >= min(maxSnapshotAge, a.cycle.PollInterval()/4)
+		isDue := a.isTopologyOutdated || !now.Before(previous.expiresAt)
 		if !isDue || age < limitInterval(time.Duration(len(previous.vertices))*topologyIntervalPerRouter) {
 			// An answer is valid only together with the sessions of its report.
 			if a.areReportsOutdated && !a.isTopologyOutdated && !now.Before(previous.nextRefreshAt) {
@@ -69,9 +74,9 @@ func (a *Aggregator) refreshSnapshot(now time.Time) *snapshot {
 			return previous
 		}
 	}
+	a.snapshotCount++
 	a.snapshot, a.isTopologyOutdated = newSnapshot(a.buildTopology(now)), false
 	a.snapshot.refreshReports(now)
-	a.snapshotCount++
 	if previous != nil {
 		a.snapshot.traceOrigins(previous)
 	}
@@ -133,6 +138,11 @@ func newSnapshot(t *topology) *snapshot {
 		owner := v.component.island
 		owner.vertices = append(owner.vertices, v)
 		owner.id = min(owner.id, v.record.reporterID)
+		if v.role == roleMember {
+			v.record.memberSnapshotNumber = t.snapshotCount
+		} else if v.record.isEnrolled {
+			owner.nonMembers = append(owner.nonMembers, v)
+		}
 	}
 	return s
 }
@@ -140,24 +150,20 @@ func newSnapshot(t *topology) *snapshot {
 // traceOrigins relates the islands and components of s to those of previous.
 func (s *snapshot) traceOrigins(previous *snapshot) {
 	s.successors = map[*component][]*component{}
-	type origin struct {
-		owner *island
-		id    uint64
-	}
-	knownOrigins, knownSuccessors := map[origin]bool{}, map[[2]*component]bool{}
+	knownSuccessors := map[[2]*component]bool{}
 	for _, v := range s.federation.vertices {
-		source := origin{v.component.island, federationID}
+		owner, originID := v.component.island, federationID
 		if earlier := previous.byID[v.record.reporterID]; earlier != nil {
-			source.id = earlier.component.island.id
+			originID = earlier.component.island.id
 			if pair := [2]*component{earlier.component, v.component}; v.isReporting() && !knownSuccessors[pair] {
 				knownSuccessors[pair] = true
 				s.successors[earlier.component] = append(s.successors[earlier.component], v.component)
 			}
 		}
-		if !knownOrigins[source] {
-			knownOrigins[source] = true
-			source.owner.origins = append(source.owner.origins, source.id)
+		if owner.origins == nil {
+			owner.origins = map[uint64][]*vertex{}
 		}
+		owner.origins[originID] = append(owner.origins[originID], v)
 	}
 }
 

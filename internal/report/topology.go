@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
@@ -8,6 +9,10 @@ import (
 
 // maxReportSkew bounds the error in the order of two routers' reports, which reach the leader by different paths.
 const maxReportSkew = time.Second
+
+func (a *Aggregator) getReportSkew() time.Duration {
+	return min(maxReportSkew, a.cycle.PollInterval()/2)
+}
 
 // role is what a router is to the gates of its island.
 type role uint8
@@ -38,13 +43,15 @@ type vertex struct {
 	isCutOff       bool
 	hasForeignPeer bool
 	role           role
+	// claimants holds the reporting routers that list a session with it which it does not list.
+	claimants []*vertex
 	// cluster is nil for a responsive router.
 	cluster   *cluster
 	component *component
 	// componentParent, clusterParent and siteParent form three disjoint-set forests.
 	componentParent, clusterParent, siteParent *vertex
 	// A site is a set of routers whose sessions with each other no report contradicts. At its root, lostAt is when
-	// a peer last lost a session with it, and confirmedAt the latest report of those of its routers that are not suspect.
+	// a peer's session with it last timed out, and confirmedAt the latest report of those of its routers that are not suspect.
 	lostAt, confirmedAt time.Time
 }
 
@@ -69,13 +76,16 @@ type topology struct {
 	byID     map[uint64]*vertex
 	// nonReportingIDs holds the reporter IDs of Aggregator.nonReporting.
 	nonReportingIDs map[uint64]bool
+	// expiresAt is when time alone may have changed a role. awaitsReport means that a router may yet report the end of its session.
+	expiresAt    time.Time
+	awaitsReport bool
 }
 
 func (a *Aggregator) buildTopology(now time.Time) *topology {
 	records := a.listSortedRouters()
 	t := &topology{
 		Aggregator: a, now: now, vertices: make([]vertex, len(records)), byID: make(map[uint64]*vertex, len(records)),
-		nonReportingIDs: make(map[uint64]bool, len(a.nonReporting)),
+		nonReportingIDs: make(map[uint64]bool, len(a.nonReporting)), expiresAt: now.Add(min(maxSnapshotAge, a.cycle.PollInterval()/4)),
 	}
 	for _, id := range a.nonReporting {
 		t.nonReportingIDs[id.computeReporterID()] = true
@@ -104,7 +114,7 @@ func (v *vertex) isAwaitable() bool { return v.record.isEnrolled && !v.isExempt 
 
 // isContradicted reports whether peer has lost, since the last report of v, a session that v claims as established.
 func (t *topology) isContradicted(v, peer *vertex) bool {
-	if !peer.hasReported || !peer.sessionsChangedAt.Add(min(maxReportSkew, t.cycle.PollInterval()/2)).After(v.lastReportAt) {
+	if !peer.hasReported || !peer.sessionsChangedAt.Add(t.getReportSkew()).After(v.lastReportAt) {
 		return false
 	}
 	entry := findSession(peer.sessions, v.record.reporterID)
@@ -125,15 +135,43 @@ func (t *topology) forEachPeer(v *vertex, state sessionState, visit func(peer *v
 	}
 }
 
+// forEachLinkedRouter visits the routers with which v has or recently had a session, by the report of either.
+func (t *topology) forEachLinkedRouter(v *vertex, visit func(*vertex)) {
+	for index := range v.sessions {
+		if peer := t.byID[v.sessions[index].peerID]; peer != nil {
+			visit(peer)
+		}
+	}
+	for _, peer := range v.claimants {
+		visit(peer)
+	}
+}
+
+// checkLiveness tells a timeout from a closed connection. The latter may be a reset: a router that runs reports it at once,
+// and retains the session's routes. It says nothing of the routers behind it, which report for themselves.
 func (t *topology) checkLiveness(v *vertex) {
 	if !v.isReporting() {
 		return
 	}
 	t.forEachPeer(v, sessionEstablished, func(peer *vertex) {
-		if t.isContradicted(v, peer) {
+		if !t.isContradicted(v, peer) {
+			if peer.isReporting() {
+				findRoot(v, getSiteParent).siteParent = findRoot(peer, getSiteParent)
+			}
+			return
+		}
+		entry := cmp.Or(findSession(peer.sessions, v.record.reporterID), &session{})
+		changedAt := findSession(v.sessions, peer.record.reporterID).claimedAt // The peer's report of a new session may be on its way.
+		if !entry.hasTimedOut {
+			changedAt = clock.SelectLater(changedAt, entry.endedAt)
+		}
+		switch dueAt := changedAt.Add(t.getReportSkew()); {
+		case t.now.Before(dueAt):
+			t.expiresAt, t.awaitsReport = clock.SelectEarlier(t.expiresAt, dueAt), true
+		case entry.hasTimedOut:
 			v.isSuspect, v.lostAt = true, clock.SelectLater(v.lostAt, peer.sessionsChangedAt)
-		} else if peer.isReporting() {
-			findRoot(v, getSiteParent).siteParent = findRoot(peer, getSiteParent)
+		default:
+			v.isSuspect = true
 		}
 	})
 }
@@ -242,6 +280,9 @@ func (t *topology) markPeers(v *vertex) {
 			continue
 		}
 		linkVertices(v, peer)
+		if findSession(peer.sessions, v.record.reporterID) == nil {
+			peer.claimants = append(peer.claimants, v)
+		}
 		peer.isClaimed = peer.isClaimed || entry.state == sessionEstablished
 		peer.isRetained = peer.isRetained || entry.state == sessionRetained
 		peer.isMissed = peer.isMissed || entry.state != sessionEstablished

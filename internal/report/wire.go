@@ -240,7 +240,7 @@ func areDetailsWithinLimits(details *api.RouterDetails) bool {
 	}
 	return longestName <= api.MaxReportedPeerNameLength && len(details.StalledPeers) <= api.MaxStalledPeerCount &&
 		min(details.RoutesPerSecond, details.QueuedCount) >= 0 && details.HoldTime >= 0 && len(details.RelayFlags) <= len(details.PeerIDs) &&
-		countPeers(details) <= api.MaxReportedPeerCount
+		countPeers(details) <= api.MaxReportedPeerCount && len(details.TimedOutPeerIDs) <= len(details.FormerPeerIDs)
 }
 
 func countPeers(details *api.RouterDetails) int {
@@ -305,7 +305,7 @@ func unpackRecords[T any](field string, data []byte, recordSize int, unpack func
 func (r packedReport) computeSizeBound() int {
 	size := 440 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers) + 2*len(r.PackedUnanswered)
 	if r.Details != nil {
-		size += (3+len(r.Details.StalledPeers))*(100+6*api.MaxReportedPeerNameLength) + 23*countPeers(r.Details)
+		size += (3+len(r.Details.StalledPeers))*(100+6*api.MaxReportedPeerNameLength) + 23*(countPeers(r.Details)+len(r.Details.TimedOutPeerIDs))
 	}
 	return size
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -15,6 +16,8 @@ import (
 type endedSession struct {
 	reporterID uint64
 	isRelay    bool
+	// hasTimedOut is that of api.RouterDetails.TimedOutPeerIDs.
+	hasTimedOut bool
 	// endedAt and peerEndsAt, until which the peer may not have noticed the end, are values of clock.Now.
 	endedAt, peerEndsAt time.Duration
 }
@@ -30,7 +33,7 @@ func (l *link) describeEnd(previous *endedSession) *endedSession {
 		return previous
 	}
 	now := clock.Now()
-	ended := &endedSession{l.session.Remote.ReporterID, l.session.Features.Has(bgp.FeatureRelay), now, now}
+	ended := &endedSession{l.session.Remote.ReporterID, l.session.Features.Has(bgp.FeatureRelay), l.hasPathFailed(), now, now}
 	if l.session.HasHoldTimerExpired() {
 		// The peer's hold timer may have started a keepalive interval later, and it uses the session's routes until then.
 		ended.peerEndsAt += l.session.HoldTime / 3
@@ -39,9 +42,14 @@ func (l *link) describeEnd(previous *endedSession) *endedSession {
 	return ended
 }
 
+// hasPathFailed reports whether this router's hold timer, BFD or link state has ended the session.
+func (l *link) hasPathFailed() bool {
+	return l.session.HasHoldTimerExpired() || l.session.HasBFDFailed() || errors.Is(l.session.Err(), errLinkDown)
+}
+
 // addSessions adds the BGPsec sessions from which the repository derives the islands.
 func (r *router) addSessions(details *api.RouterDetails) {
-	isRelay, isRetained := map[uint64]bool{}, map[uint64]bool{}
+	isRelay, isRetained, isClosed := map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}
 	for id, endedAt := range r.previousSessions {
 		if r.isLingering(endedAt) {
 			isRetained[id] = false
@@ -63,6 +71,7 @@ func (r *router) addSessions(details *api.RouterDetails) {
 			}
 			if isRetaining := p.receiver.IsRetaining(); isRetaining || r.isLingering(ended.endedAt) {
 				isRetained[ended.reporterID] = isRetained[ended.reporterID] || isRetaining
+				isClosed[ended.reporterID] = isClosed[ended.reporterID] || !ended.hasTimedOut
 			}
 		}
 	}
@@ -82,6 +91,9 @@ func (r *router) addSessions(details *api.RouterDetails) {
 			details.RetainedPeerIDs = append(details.RetainedPeerIDs, id)
 		} else {
 			details.FormerPeerIDs = append(details.FormerPeerIDs, id)
+			if wasClosed, isOfThisProcess := isClosed[id]; isOfThisProcess && !wasClosed {
+				details.TimedOutPeerIDs = append(details.TimedOutPeerIDs, id)
+			}
 		}
 	}
 }

@@ -115,7 +115,7 @@ func (r probedRouter) GetUsages(probes []api.Probe) []drain.Usage {
 				skipped := tx.GetSourceKeyUsage(p.receiver.Source(), probe.Key)
 				stored.UsableCount, stored.StoreCount = stored.UsableCount-skipped.UsableCount, stored.StoreCount-skipped.StoreCount
 			}
-			usages[index] = drain.Usage{RouteCount: int(stored.UsableCount), StoreCount: stored.StoreCount}
+			usages[index] = drain.Usage{RouteCount: int(stored.UsableCount), StoreCount: stored.StoreCount, HasPendingRoutes: stored.PendingCount > 0}
 			switch {
 			case probe.Key.ASN != r.config.ASN:
 			case r.signing.signer.HoldsKey(probe.Key.SKI):
@@ -123,6 +123,7 @@ func (r probedRouter) GetUsages(probes []api.Probe) []drain.Usage {
 			default:
 				usages[index].RouteCount += r.egress.CountQueuedUnder(tx, probe.Key.SKI)
 			}
+			usages[index].SendRound, usages[index].HasUnconsumedOutput = r.egress.CheckKeyOutput(tx, probe.Key)
 			usages[index].HasQueuedResigns = usages[index].RouteCount == 0 && r.egress.HasQueuedResigns(tx, probe)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -15,15 +16,20 @@ const maxStoredRouters = 4
 // drainGate is the evidence that this process has collected for one retired key.
 type drainGate struct {
 	probe api.Probe
-	// previousWaveAt is when probe.PreviousWave was answered with zero by all.
+	// previousWaveAt is when probe.PreviousWave ended without holdouts. It is zero after a wave that had some.
 	previousWaveAt time.Time
+	// isPreviousWavePartial is that of api.GateQuery.
+	isPreviousWavePartial bool
+	// startedAt is the time of the first evidence, and answeredAt when the current wave started or last gained an answer.
+	startedAt, answeredAt time.Time
 	// drainedAt is when the reporting routers were first confirmed to have drained.
 	drainedAt time.Time
 	// isPaused means that a router signs with the key until its pending switch, so no re-sign can drain it.
 	isPaused bool
 
-	evidence         api.GateEvidence
-	maxAnsweredCount int
+	evidence api.GateEvidence
+	// minHoldoutCount is 0 until most routers have answered.
+	maxAnsweredCount, minHoldoutCount int
 	// Most routers have answered, with no interruption longer than a cycle, from observedSince to observedAt.
 	observedSince, observedAt time.Time
 	// dependentAt is when a router last reported routes under the key.
@@ -81,6 +87,7 @@ func (m *Machine) needsEarlyRevocation(key *Key) bool {
 
 func (m *Machine) buildDrainQuery(key *Key, now time.Time) api.GateQuery {
 	query := api.GateQuery{Router: m.routerName, Probe: key.drain.probe, AllowsFallback: m.allowsDrainFallback(key)}
+	query.IsPreviousWavePartial = key.drain.isPreviousWavePartial
 	if key.isOfRenamedRouter && !m.Policy.Decommissioned {
 		query.Router = "" // The name now belongs to another router.
 	}
@@ -138,10 +145,17 @@ func (m *Machine) combineDrainResult(r *Rollover, key *Key, result string) strin
 	return result
 }
 
-// storeEvidence reports whether evidence shows progress: fewer routes, more routers that have answered, or sent output.
+// storeEvidence reports whether evidence shows progress: fewer routes or holdouts, more routers that have answered, sent output,
+// or a graceful restart, which its own timer ends.
 func (g *drainGate) storeEvidence(evidence api.GateEvidence, maxInterruption time.Duration, now time.Time) bool {
-	hasProgressed := evidence.AnsweredCount > g.maxAnsweredCount || evidence.RouteCount < g.evidence.RouteCount ||
-		evidence.SentCount > g.evidence.SentCount
+	// A new wave starts without answers, and so without routes. Its holdouts, whose output is summed, are more at first.
+	hasFewerRoutes := evidence.RouteCount < g.evidence.RouteCount && evidence.AnsweredCount >= g.evidence.AnsweredCount
+	hasSentOutput := evidence.SentCount > g.evidence.SentCount && evidence.HoldoutCount <= g.evidence.HoldoutCount
+	hasProgressed := evidence.AnsweredCount > g.maxAnsweredCount || evidence.HoldoutCount < g.minHoldoutCount ||
+		hasFewerRoutes || hasSentOutput || evidence.IsRetaining
+	if evidence.AnsweredCount > g.evidence.AnsweredCount || g.startedAt.IsZero() {
+		g.startedAt, g.answeredAt = cmp.Or(g.startedAt, now), now
+	}
 	g.evidence = evidence
 	g.maxAnsweredCount = max(g.maxAnsweredCount, evidence.AnsweredCount)
 	if evidence.DependentCount > 0 {
@@ -152,8 +166,16 @@ func (g *drainGate) storeEvidence(evidence api.GateEvidence, maxInterruption tim
 			g.observedSince = now
 		}
 		g.observedAt = now
+		g.minHoldoutCount = min(cmp.Or(g.minHoldoutCount, evidence.HoldoutCount), evidence.HoldoutCount)
 	}
 	return hasProgressed
+}
+
+// isPartialWaveDue reports whether the routers that have answered should get another wave while holdouts remain. The drain
+// then stops waiting for them, so their later failures cannot hold it. The intervals grow with its age.
+func (g *drainGate) isPartialWaveDue(cycle model.Cycle, now time.Time) bool {
+	interval := max(cycle.DrainProgressInterval()*2, g.answeredAt.Sub(g.startedAt)/2)
+	return g.evidence.AllowsPartialWave && g.evidence.HasMajorityAnswered() && now.Sub(g.answeredAt) >= interval
 }
 
 // evaluateDrainGate returns the api.Rollover.DrainResult if the latest evidence opens the gate of key, and otherwise "".
@@ -164,7 +186,7 @@ func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string
 		return ""
 	}
 	if evidence.HoldoutCount == 0 && gate.probe.PreviousWave != 0 && evidence.Quiescent {
-		gate.drainedAt = cmp.Or(gate.drainedAt, gate.previousWaveAt)
+		gate.drainedAt = cmp.Or(gate.drainedAt, gate.previousWaveAt, now)
 		if evidence.NonReportingCount > 0 && !r.isExpedited() && now.Before(m.computeFixedWaitEnd(r)) {
 			return ""
 		}
@@ -176,11 +198,15 @@ func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string
 	if deadline, result := m.computeDrainDeadline(r, key); evidence.HasMajorityAnswered() && !now.Before(deadline) {
 		return result
 	}
-	if evidence.HoldoutCount == 0 {
+	if evidence.HoldoutCount == 0 || gate.isPartialWaveDue(m.Policy.Cycle, now) {
 		// Zero counts alone are no proof, because an update may have been in transit between them.
 		gate.probe.PreviousWave = gate.probe.Wave
 		gate.probe.Wave = m.generateID()
-		gate.previousWaveAt = now
+		gate.isPreviousWavePartial = evidence.IsPartial()
+		gate.previousWaveAt, gate.answeredAt = time.Time{}, now
+		if evidence.HoldoutCount == 0 {
+			gate.previousWaveAt = now
+		}
 	}
 	return ""
 }

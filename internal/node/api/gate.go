@@ -24,6 +24,8 @@ type GateQuery struct {
 	Emergency bool `json:"emergency,omitempty"`
 	// Probe registers a wave and asks which routers have not answered it with zero.
 	Probe Probe `json:"probe,omitzero"`
+	// IsPreviousWavePartial means that not every router had answered Probe.PreviousWave with zero.
+	IsPreviousWavePartial bool `json:"previous_wave_partial,omitempty"`
 	// AllowsFallback lets routers end a stalled drain of Probe's key by ignoring the stalled peer's routes.
 	AllowsFallback bool `json:"allows_fallback,omitempty"`
 	// Silent says how the gate treats routers that do not report.
@@ -47,8 +49,12 @@ type GateEvidence struct {
 	RouteCount     int `json:"route_count,omitempty"`
 	// AnsweredCount counts the routers that have answered the probe, with any route count.
 	AnsweredCount int `json:"answered_count,omitempty"`
-	// Quiescent means that every required router answered the probe as quiescent.
+	// Quiescent means that the drain needs no further wave.
 	Quiescent bool `json:"quiescent,omitempty"`
+	// AllowsPartialWave means that the next wave may start despite holdouts. It then waits only for them and the routers near them.
+	AllowsPartialWave bool `json:"allows_partial_wave,omitempty"`
+	// IsRetaining means that a holdout with routes under the key retains those of a restarting peer.
+	IsRetaining bool `json:"retaining,omitempty"`
 	// ConfirmedCount counts the routers, skipped or not, whose latest report satisfies a Position query.
 	ConfirmedCount int `json:"confirmed_count,omitempty"`
 	// SkippedCount counts the routers that have not passed and that the gate does not wait for; Skipped names the first few.
@@ -99,6 +105,11 @@ func (e GateEvidence) IsOpen(query GateQuery) bool {
 		return e.HasIslands || e.IsConfirmedByAll()
 	}
 	return query.Silent == SilentSkipped || query.Probe.Emergency || !e.IsMajoritySilent()
+}
+
+// IsPartial reports whether a router that the gate does not skip has not answered the probe with zero.
+func (e GateEvidence) IsPartial() bool {
+	return e.HoldoutCount > 0 || e.AllowsPartialWave && e.AnsweredCount+e.SkippedCount < e.EnrolledCount
 }
 
 // IsConfirmedByAll reports whether the view of every router that can report satisfies a Position query.

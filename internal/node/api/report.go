@@ -11,7 +11,7 @@ type Probe struct {
 	Key model.KeyID `json:"key"`
 	// Wave identifies this wave. A CA never reuses a value, even after a restore.
 	Wave uint64 `json:"wave"`
-	// PreviousWave is the wave that all required routers answered with zero, or 0 for a first wave.
+	// PreviousWave is the wave that this one follows, or 0 for a first wave.
 	PreviousWave uint64 `json:"previous_wave,omitempty"`
 	// Emergency asks routers to send the re-signs that replace Key before other re-signs.
 	Emergency bool `json:"emergency,omitempty"`
@@ -29,7 +29,7 @@ type ProbeList struct {
 }
 
 // ProbeAnswer is a router's latest answer to a Probe. Before each zero answer the router processes
-// the BGP input that it has received and waits until its peers have consumed its output.
+// the BGP input that it has received and waits until its peers have consumed its output under the key.
 // It answers the same wave again when RouteCount changes.
 type ProbeAnswer struct {
 	Key  model.KeyID `json:"key"`
@@ -37,6 +37,8 @@ type ProbeAnswer struct {
 	// RouteCount counts usable received routes, and advertisements of the key's owner, that depend on Key.
 	RouteCount int `json:"route_count,omitempty"`
 	// Quiescent means that the router answered PreviousWave with zero and has not seen Key since, or has never seen it.
+	// With a RouteCount, it means that its peers have consumed its output under Key, to which it has added nothing since
+	// any such answer to PreviousWave.
 	// For a probe with CountOnly, it means that each peer that was sent Key has consumed the router's output.
 	Quiescent bool `json:"quiescent,omitempty"`
 }

@@ -25,6 +25,8 @@ type RouterDetails struct {
 	RetainedPeerIDs []uint64 `json:"retained_peer_ids,omitempty"`
 	// FormerPeerIDs lists the peers whose BGPsec session has ended within model.Cycle.SessionLinger.
 	FormerPeerIDs []uint64 `json:"former_peer_ids,omitempty"`
+	// TimedOutPeerIDs lists those of them whose session ended by the hold timer, BFD or the loss of the link.
+	TimedOutPeerIDs []uint64 `json:"timed_out_peer_ids,omitempty"`
 	// SigningSKI is the key with which the router signs, or zero. StartedAt is the start of its process.
 	SigningSKI model.SKI `json:"signing_ski,omitzero"`
 	StartedAt  time.Time `json:"started_at,omitzero"`

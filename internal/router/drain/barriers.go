@@ -13,6 +13,8 @@ import (
 type Session interface {
 	// HasSentKey reports whether a route with the key may have been sent.
 	HasSentKey(model.KeyID) bool
+	// HasReportingPeer reports whether the peer answers probes itself.
+	HasReportingPeer() bool
 	// WaitInputConsumed returns when the input received so far is in the table.
 	WaitInputConsumed(context.Context) error
 	// WaitOutputConsumed returns when the peer has consumed every route dequeued so far.
@@ -58,7 +60,7 @@ func (b *barriers) checkPassed(ctx context.Context, key model.KeyID, round uint6
 			hasPassed = false
 			b.startBarrier(ctx, &state.input, session.WaitInputConsumed)
 		}
-		if state.output.passedRound.Load() < round && session.HasSentKey(key) {
+		if state.output.passedRound.Load() < round && !session.HasReportingPeer() && session.HasSentKey(key) {
 			hasPassed = false
 			b.startBarrier(ctx, &state.output, session.WaitOutputConsumed)
 		}

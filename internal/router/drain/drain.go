@@ -1,8 +1,9 @@
 // Package drain owns a router's answers to the probes of drain gates.
 //
 // A router answers zero only when no usable route depends on the key, it has processed the input
-// that it had received, and every peer that was sent the key has consumed the re-signs. The answer
-// is local to the router's sessions, so it holds for any topology, route reflectors included.
+// that it had received, and its peers have consumed what it has sent under the key. A peer that does
+// not answer probes must have consumed the re-signs too. The answer is local to the router's sessions,
+// so it holds for any topology, route reflectors included.
 package drain
 
 import (
@@ -36,9 +37,18 @@ type Usage struct {
 	RouteCount int
 	// StoreCount rises whenever a usable route with the key is stored.
 	StoreCount uint64
-	// HasQueuedResigns means that a peer may still have routes with the key whose replacements are not dequeued.
+	// SendRound rises with the first route under the key that is sent after the earlier ones were consumed.
+	SendRound uint64
+	// HasUnconsumedOutput means that a peer which answers probes has yet to consume a route under the key.
+	HasUnconsumedOutput bool
+	// HasQueuedResigns means that another peer may still have routes with the key whose replacements are not dequeued.
 	HasQueuedResigns bool
+	// HasPendingRoutes means that a route with the key awaits another key, and may become usable.
+	HasPendingRoutes bool
 }
+
+// activity changes whenever the router stores or sends a route under a key.
+type activity struct{ storeCount, sendRound uint64 }
 
 // Router is the part of a router that a Tracker observes.
 type Router interface {
@@ -60,9 +70,8 @@ type waveState struct {
 	zeroRound, storeCount uint64
 	// isFlushed means that barriers started in zeroRound or later have passed.
 	isFlushed bool
-	// firstZeroStoreCount is the StoreCount at the first answer of zero, if hasAnsweredZero.
-	hasAnsweredZero     bool
-	firstZeroStoreCount uint64
+	// firstActivity is that at the first answer which was zero or quiescent, or nil.
+	firstActivity *activity
 }
 
 type keyState struct {
@@ -126,8 +135,27 @@ func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, usage Usage)
 	answer = api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: usage.RouteCount}
 	if usage.RouteCount > 0 {
 		state.zeroRound = 0
-		return answer, true
+	} else if !t.checkFlushed(ctx, probe.Key, state, usage) {
+		return answer, false
 	}
+	current := activity{usage.StoreCount, usage.SendRound}
+	switch previous := key.findWave(probe.PreviousWave); {
+	case probe.PreviousWave == 0, usage.HasUnconsumedOutput:
+	case previous != nil && previous.firstActivity != nil:
+		answer.Quiescent = *previous.firstActivity == current
+	case usage.RouteCount > 0:
+		answer.Quiescent = previous != nil
+	default: // The router has joined the island since the previous wave, or had not finished it.
+		answer.Quiescent = current == activity{} && !t.router.MayHaveLostSession()
+	}
+	if state.firstActivity == nil && (usage.RouteCount == 0 || answer.Quiescent) {
+		state.firstActivity = new(current)
+	}
+	return answer, true
+}
+
+// checkFlushed reports whether a router without routes under the key may answer, and starts the barriers that are missing.
+func (t *Tracker) checkFlushed(ctx context.Context, id model.KeyID, state *waveState, usage Usage) bool {
 	if state.zeroRound == 0 || state.storeCount != usage.StoreCount {
 		state.zeroRound = t.barriers.round
 		state.storeCount = usage.StoreCount
@@ -135,31 +163,10 @@ func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, usage Usage)
 	}
 	if usage.HasQueuedResigns && !state.isFlushed {
 		state.zeroRound = 0 // The barriers must start after the dequeue.
-		return answer, false
+		return false
 	}
-	state.isFlushed = state.isFlushed || t.barriers.checkPassed(ctx, probe.Key, state.zeroRound)
-	if !state.isFlushed {
-		return answer, false
-	}
-	if !state.hasAnsweredZero {
-		state.hasAnsweredZero, state.firstZeroStoreCount = true, usage.StoreCount
-	}
-	if previous := key.findWave(probe.PreviousWave); previous != nil && previous.hasAnsweredZero {
-		answer.Quiescent = previous.firstZeroStoreCount == usage.StoreCount
-	} else if probe.PreviousWave != 0 {
-		answer.Quiescent = usage.StoreCount == 0 && !t.mayHaveSentKey(probe.Key)
-	}
-	return answer, true
-}
-
-// mayHaveSentKey decides whether a router that has joined the island since the previous wave needs another one.
-func (t *Tracker) mayHaveSentKey(id model.KeyID) bool {
-	for session := range t.barriers.sessions {
-		if session.HasSentKey(id) {
-			return true
-		}
-	}
-	return t.router.MayHaveLostSession()
+	state.isFlushed = state.isFlushed || t.barriers.checkPassed(ctx, id, state.zeroRound)
+	return state.isFlushed && !usage.HasUnconsumedOutput && !usage.HasPendingRoutes
 }
 
 // trackKeys remembers a key for a cycle after its last probe, since the list is empty after a leader change.

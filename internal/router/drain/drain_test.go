@@ -29,6 +29,7 @@ func (r *fakeRouter) UnpinKeys(ids []model.KeyID)             { r.pinCount -= le
 func (r *fakeRouter) MayHaveLostSession() bool                { return r.hasLostSession }
 func (r *fakeRouter) ListSessions() []Session                 { return []Session{r} }
 func (r *fakeRouter) HasSentKey(id model.KeyID) bool          { return id == sentKey }
+func (r *fakeRouter) HasReportingPeer() bool                  { return false }
 func (r *fakeRouter) WaitInputConsumed(context.Context) error { return nil }
 func (r *fakeRouter) ProbePeer(context.Context) error         { return r.probeError }
 
@@ -50,18 +51,19 @@ func (r *fakeRouter) WaitOutputConsumed(ctx context.Context) error {
 
 func TestJoinerIsQuiescentOnlyIfItCannotHaveForwardedTheKey(t *testing.T) {
 	for name, test := range map[string]struct {
-		key            model.KeyID
-		storeCount     uint64
-		hasLostSession bool
-		expected       bool
+		key                   model.KeyID
+		storeCount, sendRound uint64
+		hasLostSession        bool
+		expected              bool
 	}{
 		"never seen":     {key: otherKey, expected: true},
 		"stored":         {key: otherKey, storeCount: 1},
-		"sent":           {key: sentKey},
+		"sent":           {key: sentKey, sendRound: 1},
 		"lost a session": {key: otherKey, hasLostSession: true},
 	} {
 		router := &fakeRouter{
-			usages: map[model.KeyID]Usage{test.key: {StoreCount: test.storeCount}}, consumed: make(chan struct{}),
+			usages:         map[model.KeyID]Usage{test.key: {StoreCount: test.storeCount, SendRound: test.sendRound}},
+			consumed:       make(chan struct{}),
 			hasLostSession: test.hasLostSession,
 		}
 		close(router.consumed)

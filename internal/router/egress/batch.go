@@ -346,8 +346,11 @@ func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, 
 		added.Hops = slices.Insert(added.Hops, 0, bgpsec.Hop{ASN: s.pipeline.options.ASN, PCount: added.outgoing.PCount, SKI: b.key.SKI})
 		added.outgoing.PCount = 0
 	}
-	for index := 0; added.isSigned && index < len(added.Hops); index++ {
-		s.sentKeys[model.KeyID{ASN: added.Hops[index].ASN, SKI: added.Hops[index].SKI}] = true
+	for index := 0; (added.isSigned || s.sendsPathKeys) && index < len(added.Hops); index++ {
+		s.recordSentKey(model.KeyID{ASN: added.Hops[index].ASN, SKI: added.Hops[index].SKI})
+	}
+	for index := 0; s.sendsPathKeys && index < len(added.PathKeys); index++ {
+		s.recordSentKey(added.PathKeys[index])
 	}
 }
 

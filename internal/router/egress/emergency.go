@@ -69,9 +69,7 @@ func (p *Pipeline) pauseResigns() {
 // ReleaseResigns ends the pause and the postponement if a peer was sent one of the revoked keys, because
 // that peer drops the routes whose re-signs wait. It must precede ForgetKeys.
 func (p *Pipeline) ReleaseResigns(tx *rib.Tx, revoked []model.KeyID) {
-	hasSentKey := func(sender *Sender) bool {
-		return slices.ContainsFunc(revoked, func(id model.KeyID) bool { return sender.sentKeys[id] })
-	}
+	hasSentKey := func(sender *Sender) bool { return slices.ContainsFunc(revoked, sender.sentKeys.containsKey) }
 	if slices.ContainsFunc(p.senders, hasSentKey) {
 		p.endResignDelays(tx)
 	}

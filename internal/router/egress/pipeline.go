@@ -51,6 +51,7 @@ type Pipeline struct {
 	encoderTokens  chan struct{}
 	signatureCount atomic.Uint64
 	signsTrees     atomic.Bool
+	sendRounds     sendRounds
 
 	// The table's lock guards the remaining fields.
 	// hintSenders are the senders that add hints to their re-signs.
@@ -166,7 +167,7 @@ func (p *Pipeline) SetSigningKey(tx *rib.Tx, key *SigningKey) {
 			continue
 		}
 		sender.queue.resignAdvertised(laneResigns)
-		if previous != nil && sender.sentKeys[p.getKeyID(previous)] {
+		if previous != nil && sender.sentKeys.containsKey(p.getKeyID(previous)) {
 			sender.queue.resignAdvertised(laneRetiredKey)
 			sender.retiredSKIs = append(sender.retiredSKIs, previous.SKI)
 		}
@@ -189,16 +190,6 @@ func (p *Pipeline) CountQueuedUnder(_ *rib.ReadTx, ski model.SKI) (count int) {
 		sender.mutex.Unlock()
 	}
 	return count
-}
-
-// ForgetKeys makes Sender.HasSentKey false for keys that have left the view.
-func (p *Pipeline) ForgetKeys(_ *rib.Tx, ids []model.KeyID) {
-	for _, sender := range p.senders {
-		for _, id := range ids {
-			delete(sender.sentKeys, id)
-			delete(sender.barrier.waits, id)
-		}
-	}
 }
 
 // findPrefixes returns the prefixes whose selected route matches or, on a route server, any usable one.

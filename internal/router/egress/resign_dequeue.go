@@ -88,7 +88,7 @@ func (b *batch) addPlannedItems(set *batchSet, plan *resignPlan, ownHops []bgpse
 			group:            b.findResignGroup(ownHops, plan.hops[record.hopStart:][:record.hopCount], record.path),
 			attestationStart: int32(len(b.attestations)),
 		}
-		b.recordSentKeys(b.groups[item.group].Hops[:len(ownHops)+int(record.changedCount)])
+		b.recordSentKeys(b.groups[item.group].Hops)
 		b.attestations = append(b.attestations, make([]packed.Attestation, len(ownHops))...)
 		b.attestations = append(b.attestations, plan.attestations[record.attestationStart:][:record.changedCount]...)
 		item.attestationEnd = int32(len(b.attestations))
@@ -120,7 +120,7 @@ func (b *batch) findResignGroup(ownHops, receivedHops []bgpsec.Hop, path rib.Pat
 func (b *batch) recordSentKeys(hops []bgpsec.Hop) {
 	for index := range hops {
 		if index >= len(b.recordedHops) || hops[index] != b.recordedHops[index] {
-			b.sender.sentKeys[model.KeyID{ASN: hops[index].ASN, SKI: hops[index].SKI}] = true
+			b.sender.recordSentKey(model.KeyID{ASN: hops[index].ASN, SKI: hops[index].SKI})
 		}
 	}
 	b.recordedHops = append(b.recordedHops[:0], hops...)

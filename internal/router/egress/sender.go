@@ -54,7 +54,7 @@ type Sender struct {
 	isStarted, isTableComplete, hasSentEndOfRIB bool
 	// isBulkBlocked means that the last bulk dequeue found only unwritten or held prefixes.
 	isBulkBlocked bool
-	sentKeys      rib.KeySet
+	sentKeys      sentKeys
 	// rejectedKeys are those of SetRejectedKeys, and sendsPathKeys follows SetViewOutdated.
 	rejectedKeys  rib.KeySet
 	sendsPathKeys bool
@@ -81,7 +81,7 @@ type Sender struct {
 func (p *Pipeline) AddSender(tx *rib.Tx, session *bgp.Session, source *rib.Source, export *policy.Export) *Sender {
 	s := &Sender{
 		pipeline: p, table: p.options.Table, session: session, source: source, peerASN: export.ASN, signal: make(chan struct{}, 1),
-		queue: outputQueue{advertised: tx.NewSet(), unwritten: tx.NewSet(), held: tx.GetHeld()}, sentKeys: rib.KeySet{},
+		queue: outputQueue{advertised: tx.NewSet(), unwritten: tx.NewSet(), held: tx.GetHeld()}, sentKeys: newSentKeys(),
 		defaults: defaultRoutes{isPending: export.OriginatesDefault()}, barrier: changeBarrier{waits: map[model.KeyID]barrierWait{}},
 	}
 	s.export.Store(export)
@@ -112,6 +112,7 @@ func (p *Pipeline) RemoveSender(tx *rib.Tx, sender *Sender) {
 	p.hintSenders = slices.DeleteFunc(p.hintSenders, isRemoved)
 	p.updateHasClients(tx)
 	p.dropUnusedOriginSets()
+	p.sendRounds.removeSender(sender)
 	tx.FreeSet(sender.queue.advertised)
 	tx.FreeSet(sender.queue.unwritten)
 }
@@ -145,12 +146,6 @@ func (s *Sender) QueueTable() {
 		s.queue.addTable(tx.GetIndexLimit())
 		s.defaults.isPending = s.defaults.isPending || s.GetExport().OriginatesDefault()
 	})
-}
-
-// HasSentKey reports whether the session has carried a route signed with a key that is still in the view.
-func (s *Sender) HasSentKey(id model.KeyID) (hasSent bool) {
-	s.accessState(func(*rib.ReadTx) { hasSent = s.sentKeys[id] })
-	return hasSent
 }
 
 // IsAdvertised reports whether the peer has been sent a route to the prefix.

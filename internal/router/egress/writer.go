@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"context"
 	"math"
 	"sync"
 	"time"
@@ -37,6 +38,11 @@ func (s *Sender) Run(tableComplete <-chan struct{}) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer s.waitForDirectSends()
+	if s.SendsBGPsec() || s.session.Encoding.PathKeys {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		workers.Go(func() { s.confirmOutput(ctx) })
+	}
 	var written *pendingWrite
 	for isOpen := true; isOpen; {
 		select {
