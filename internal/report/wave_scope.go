@@ -89,7 +89,9 @@ func (e *gateEvaluation) isLastWave(indexes []*routerIndex) bool {
 	isLast := current.unverified != nil
 	if isLast {
 		e.forEachUnverifiedRouter(indexes, func(v *vertex, isActive bool) {
-			isLast = isLast && !(isActive && current.awaited.containsRouter(v) && e.mayHaveSentKey(v, v.getAnswer(e.query.Probe, e.number)))
+			if isActive && current.awaited.containsRouter(v) && e.mayHaveSentKey(v, v.getAnswer(e.query.Probe, e.number)) {
+				isLast = false
+			}
 		})
 	}
 	return isLast

@@ -115,7 +115,8 @@ func (r probedRouter) GetUsages(probes []api.Probe) []drain.Usage {
 				skipped := tx.GetSourceKeyUsage(p.receiver.Source(), probe.Key)
 				stored.UsableCount, stored.StoreCount = stored.UsableCount-skipped.UsableCount, stored.StoreCount-skipped.StoreCount
 			}
-			usages[index] = drain.Usage{RouteCount: int(stored.UsableCount), StoreCount: stored.StoreCount, HasPendingRoutes: stored.PendingCount > 0}
+			usages[index] = drain.Usage{RouteCount: int(stored.UsableCount), StoreCount: stored.StoreCount}
+			usages[index].HasPendingRoutes = stored.PendingCount > 0
 			switch {
 			case probe.Key.ASN != r.config.ASN:
 			case r.signing.signer.HoldsKey(probe.Key.SKI):
