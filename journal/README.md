@@ -135,6 +135,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [aged-tables](aged-tables.md) | Split sets by tagged prefix lists, in rounds | 0.5 stored signatures per route, where a fresh table has 0.02 |
 | [baseline](baseline.md) | The first complete version is the reference for tuning | Its storm took 148 s on 16 hosts, and v0.1.0's 11 s |
 | [federation-runs](federation-runs.md) | Run 1,700 routers at full size; balance hosts by signed routes | The worst key's emergency: 24.3 s to 13.5 s |
+| [drain-scope](drain-scope.md) | A wave waits only for routers that may have the key | Later failures no longer hold a drain; a session reset no longer ends one |
 | [continental](continental.md) | Lightweight members against real replicas on one machine; the full preset on 67 | 9,138 processes converge in 181 s; one large island holds most gates |
 | [figures-v0.1.0](figures-v0.1.0.md), with [its plot](scale-v0.1.0.svg) | Keep that release's published figures | The reference for v0.2.0's targets |
 | [figures-v0.2.0](figures-v0.2.0.md) | The same for v0.2.0, with a set of runs that its page omitted | The reference for the packed targets |

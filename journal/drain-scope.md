@@ -1,0 +1,61 @@
+# Which routers a drain waits for
+
+## Problem
+
+A drain ended when one wave had an answer of zero from every router of the island, and the next one a quiescent answer from all of them. In an island of 3,134 routers
+with 1% failed, about 20 are hung or partitioned and not yet noticed at any time, and a restarted router asks for another wave. So no drain finished until the failures did:
+a median of 229 s, where the benchmark's failures ended at 270 s ([continental](continental.md)).
+
+## The argument
+
+Let router i have no route under the key at time b(i), and let all that it has ever sent under the key be consumed by a(i), with nothing sent between a(i) and b(i).
+If a(j) ≤ b(i) for every session from j to i, nothing under the key is left: the first router to get it after its b would have got it from a router that sent it before
+its a, or after its own b. The old rule made that true with one moment for the whole island. It only has to hold per session.
+
+So the leader keeps two small sets per key, and derives them again when the CA starts the next wave:
+
+| Set | Holds | A router leaves it |
+|---|---|---|
+| Awaited | Routers that have the key or have not answered, and the peers of awaited routers that may have sent it | By an answer of zero |
+| Unverified | Routers whose "quiescent" proves nothing, because the leader lacked their previous answer when this wave started | By an answer while it is awaited |
+
+The drain ends when the next awaited set would be empty. Without failures that is the second wave, as before. A held drain gets further waves after 2 s and then at intervals of half its age,
+about ten in two minutes, which release the routers that have answered. No timeout decides that a router is clean.
+
+A sender no longer waits until a reporting peer has consumed its *re-signs*, only its routes *under the key*: that peer counts what it holds. Otherwise each hung neighbour blocked the answer
+of a healthy router, and made all that router's peers awaited. Senders confirm their output within 5 s, so that a later failure finds nothing unconfirmed.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Skip a router that has not answered for some seconds, and have it consume its input when it resumes | A slow router looks the same. In a federation-wide emergency waves took 10 to 25 s, and a chain of two busy routers needs a transitive barrier. It also gains little at scale: the routes that peers hold from the hung router keep the drain open as long. |
+| The same, but only after an earlier answer of zero | A router can take a route after that answer while its reports are delayed. The timeout would have to exceed the worst load, and add itself to every wave. |
+| Count messages per session (channel counting), one wave | A counter per session and key in every report. Per session only, some pair of reports always disagrees while thousands of keys roll. |
+| Hold back advertisements under a probed key, which makes "clean" stable | A new session or a failover would wait for the drain, and lose routes meanwhile. |
+| End retention early for routes under the key | It drops valid routes, and a single-homed customer has no other. |
+| Let a router keep the revoked key in its view while it retains routes | That is `retired` without the label. |
+
+None of the first four was built. The bound is not strictly the hold time plus the restart time: a router that fails while it is awaited adds its own hold time, since it may resume and send the key.
+
+## A session reset ended a drain
+
+The routers behind a lost session counted as failed if none had reported since. That inference is for partitions, but it also fired on a closed connection, when a
+cut-off router restarted its session for the fallback. An emergency then ended as `complete`, and a router two hops away lost 20 of 20 routes.
+
+A router now reports which sessions ended by its hold timer, BFD or the link. Only those say anything about the routers behind the peer. After a closed connection the peer itself
+gets 1 s to report, since it may be retaining routes. That costs a drain 1 s right after a kill, and up to 180 s if a router dies together with its only peers and their connections close.
+`knownissues/scripts/session-reset-ends-emergency-drain` lost the routes in 5 of 5 runs before, and in 0 of 5 after.
+
+## The model
+
+`TestIslandGatesOnModel` now starts waves despite holdouts at random intervals. Its invariants are the earlier ones, and one more: without a timeout, no reporting router has a route under the key.
+They held in 30,000 schedules of up to 7 routers and 30,000 of up to 12. It found two faults on the way:
+
+| Seed | Counterexample | Change |
+|---|---|---|
+| 1459 | An unverified router had left for another island, never answered, and caused waves for ever. | It counts again only when it rejoins. |
+| 4432 | A router's report of a new session met its peer's report of the old one's end, so it counted as dead while it had a route. The earlier rule had this too. | A new claim also gets 1 s. |
+
+Without the peers of senders, seed 576 fails. Without the unverified set 8,000 schedules pass, and a unit test fails.
+`TestLaterFailuresDoNotHoldADrainOnModel` has a router hang every 5 s while one retains a route: the drain ends with that route, and without the sets it does not.
