@@ -18,7 +18,8 @@ var (
 
 // ignoreSignatures accepts a bad signature at each hop index for which condition is true.
 func ignoreSignatures(condition string) []edit {
-	return []edit{{"router/ingress/verify.go", "+index].Valid {", "+index].Valid && !(" + condition + ") {"}}
+	return []edit{{"router/ingress/verify.go", "item == noPosition || !v.items[item].Valid {",
+		"(item == noPosition || !v.items[item].Valid) && !(" + condition + ") {"}}
 }
 
 var mutants = []mutant{

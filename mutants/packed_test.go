@@ -34,12 +34,12 @@ var packedMutants = []mutant{
 	},
 	{
 		name:   "the target is left out of the digest",
-		edits:  []edit{{"bgp/packed/attestation.go", "hops), targetASN)", "hops), 0)"}},
+		edits:  []edit{{"bgp/packed/attestation.go", "members, hops), targetASN)", "members, hops), 0)"}},
 		format: formatPacked, scenario: "testdata/both-rollovers.json", promise: checker.P1, cause: "does not verify",
 	},
 	{
 		name:   "a leaf is not compared with its tree",
-		edits:  []edit{{"router/ingress/leaf_checks.go", "!leaf.attestation.MatchesLeaf(&digests[leaf.index])", "false"}},
+		edits:  []edit{{"router/ingress/leaf_checks.go", "!leaf.attestation.MatchesLeaf(&digests[index])", "index < len(digests)-len(v.leaves)"}},
 		format: formatPacked, scenario: packedForgeries, promise: checker.P1, cause: "does not verify",
 	},
 	{
@@ -50,8 +50,7 @@ var packedMutants = []mutant{
 				word.mask &= -word.mask
 			}
 			b.dequeueWord(tx, selected, word)`},
-			{"router/egress/resign_plan.go", "record.members.Add(route.Position)",
-				"if planned.mask == 0 { record.members.Add(route.Position) }"},
+			{"router/egress/resign_dequeue.go", ".members.Merge(&added)", ".members.Add(uint8(added.FindFirst()))"},
 		},
 		format: formatPacked, scenario: "testdata/emergency.json", promise: checker.P5, cause: "no route, although a valley-free path",
 	},
@@ -59,13 +58,23 @@ var packedMutants = []mutant{
 
 var packedTestMutants = []testMutant{
 	{
-		name:      "a shared plan outlives a change to its routes",
-		edits:     []edit{{"router/egress/pipeline.go", "p.plans.invalidatePlans(changes)", ""}},
-		directory: "router", test: "TestPackedResignsUseNoOutdatedPlan",
+		name:      "shared re-signs outlive a change to their routes",
+		edits:     []edit{{"router/egress/pipeline.go", "p.resigns.invalidateRoutes(changes)", ""}},
+		directory: "router", test: "TestPackedResignsUseNoOutdatedBatch",
+	},
+	{
+		name:      "shared re-signs are sent to a peer that lacks some of their routes",
+		edits:     []edit{{"router/egress/shared_resigns.go", "!slices.ContainsFunc(shared.words, isMissing)", "!isMissing(shared.words[0])"}},
+		directory: "router", test: "TestSharedResignsNameNoFilteredPrefix",
+	},
+	{
+		name:      "the signature of a root is reused for another key",
+		edits:     []edit{{"router/ingress/leaf_checks.go", " && known.key == key", ""}},
+		directory: "router", test: "TestLeafUnderAnotherKeyThanItsTreeIsInvalid",
 	},
 	{
 		name:      "the digest of a root is reused for another target",
-		edits:     []edit{{"router/ingress/leaf_checks.go", " && known.targetASN == leaf.targetASN", ""}},
+		edits:     []edit{{"router/ingress/leaf_checks.go", " && known.targetASN == targetASN", ""}},
 		directory: "router", test: "TestForgedLeavesAreNeverValid",
 	},
 	{
@@ -75,7 +84,7 @@ var packedTestMutants = []testMutant{
 	},
 	{
 		name:      "key counts are not moved with a group",
-		edits:     []edit{{"router/rib/packed_resign.go", "paths.routeCount += int32(move.routeCount)", ""}},
+		edits:     []edit{{"router/rib/packed_resign.go", "paths.routeCount += int32(routeCount)", ""}},
 		directory: "router/rib", test: "TestPackedRoutesAgreeWithModel",
 	},
 	{
@@ -85,22 +94,22 @@ var packedTestMutants = []testMutant{
 	},
 	{
 		name:      "a re-sign ignores the updates that overtook it",
-		edits:     []edit{{"router/rib/packed_resign.go", " && !r.Excluded.Contains(index)", ""}},
+		edits:     []edit{{"router/rib/packed_resign.go", "excluded.Len() > 0 &&", "false &&"}},
 		directory: "router/ingress", test: "TestResignDoesNotUndoAnAnnouncementThatOvertookIt",
 	},
 	{
 		name:      "a re-sign keeps a member valid that it does not attest",
-		edits:     []edit{{"router/rib/packed_resign.go", "|| !attested.Contains(route.position)", "|| attested.Count() < 0"}},
+		edits:     []edit{{"router/rib/packed_resign.go", "moved.Intersect(&staysValid)", "moved.Intersect(&r.scan.valid)"}},
 		directory: "router/ingress", test: "FuzzProcessPacked",
 	},
 	{
 		name:      "a re-sign applies to a route on another set",
-		edits:     []edit{{"router/rib/packed_resign.go", "group.set != r.Set", "false"}},
+		edits:     []edit{{"router/rib/set_scan.go", "t.getCandidateSet(stored) != set", "false"}},
 		directory: "router/ingress", test: "FuzzProcessPacked",
 	},
 	{
 		name:      "a re-sign changes the SKI of a hop that it does not sign",
-		edits:     []edit{{"router/rib/packed_resign.go", " || int(paths.rekeyedCount) > changedCount", ""}},
+		edits:     []edit{{"router/rib/packed_resign.go", " || int(paths.rekeyedCount) > len(resign.Attestations)", ""}},
 		directory: "router/ingress", test: "FuzzProcessPacked",
 	},
 	{

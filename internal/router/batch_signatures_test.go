@@ -31,10 +31,15 @@ func makeSets(count int) (sets []packedRoutes) {
 
 // addTreeHop returns copies of at most packed.MaxLeafCount routes with one more hop, whose attestations share a signature.
 func addTreeHop(routes []packedRoutes, key *testKey, targetASN uint32) []packedRoutes {
+	return addTreeHops(routes, slices.Repeat([]*testKey{key}, len(routes)), targetASN)
+}
+
+// addTreeHops is addTreeHop with the key that the hop of each route names. The first signs the tree.
+func addTreeHops(routes []packedRoutes, keys []*testKey, targetASN uint32) []packedRoutes {
 	routes = slices.Clone(routes)
 	tree := packed.NewTree(drawSalt(), len(routes))
 	var digester bgpsec.Digester
-	for leaf := range routes {
+	for leaf, key := range keys {
 		r := &routes[leaf]
 		r.hops = slices.Concat([]bgpsec.Hop{{ASN: key.asn, PCount: 1, SKI: key.ski}}, r.hops)
 		r.attestations = slices.Concat([]packed.Attestation{{Members: r.members, Tree: tree, Salt: drawSalt(), Leaf: uint8(leaf)}},
@@ -42,8 +47,9 @@ func addTreeHop(routes []packedRoutes, key *testKey, targetASN uint32) []packedR
 		r.attestations[0].AddDigestInput(&digester, new(r.getHash()), r.hops, targetASN)
 	}
 	tree.SetLeaves(digester.ComputeDigests())
+	new(packed.TreeHasher).ComputeRoots([]*packed.Tree{tree})
 	signatures := make([]p256.Signature, 1)
-	key.privateKey.SignBatch([][32]byte{tree.ComputeRootDigest(targetASN)}, signatures)
+	keys[0].privateKey.SignBatch([][32]byte{tree.ComputeRootDigest(targetASN)}, signatures)
 	tree.Signature = signatures[0]
 	return routes
 }
@@ -162,6 +168,15 @@ func TestForgedLeavesAreNeverValid(t *testing.T) {
 		}
 	}
 	require.Equal(t, 1, readField(&upstream.testPeer, &upstream.sessionCount))
+}
+
+func TestLeafUnderAnotherKeyThanItsTreeIsInvalid(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	otherKey := newTestKey(t, otherASN)
+	upstream, _ := h.startBatchFabric(otherKey)
+	routes := addTreeHops(makeSets(3), []*testKey{h.originKey, otherKey, h.originKey}, upstreamASN)
+	upstream.sendAndWait(encodeTogether(addTreeHop(routes, h.upstreamKey, routerASN), 0))
+	require.Equal(t, api.ReceivedCounts{Valid: 4, Invalid: 2}, h.getReceived())
 }
 
 func TestPendingLeavesAreVerifiedFromTheTable(t *testing.T) {

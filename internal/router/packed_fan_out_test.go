@@ -15,11 +15,11 @@ import (
 	"pathseal.example/pathseal/internal/router/policy"
 )
 
-// The senders share the plans of their re-signs, across rollovers that follow each other within the lifetime of a plan.
+// The senders share their re-signs, across rollovers that follow each other within the lifetime of a stored batch.
 func TestPackedResignsReachPeersWithDifferentExports(t *testing.T) { checkPackedResigns(t, 5) }
 
-// With one export for all peers, each re-sign finds the stored plan of the previous one, whichever sender is first.
-func TestPackedResignsUseNoOutdatedPlan(t *testing.T) { checkPackedResigns(t, 1) }
+// With one export for all peers, each re-sign finds the stored batch of the previous one, whichever sender is first.
+func TestPackedResignsUseNoOutdatedBatch(t *testing.T) { checkPackedResigns(t, 1) }
 
 func checkPackedResigns(t *testing.T, exportCount int) {
 	const (

@@ -51,9 +51,26 @@ func appendHops(dst []byte, hops []bgpsec.Hop) []byte {
 
 // AppendDigestInput appends the octets that hops[0] signs towards targetASN. hops has the most recent hop first.
 func AppendDigestInput(dst []byte, set *SetHash, members *Bitmap, hops []bgpsec.Hop, targetASN uint32) []byte {
+	return AppendTarget(appendAttested(append(dst, label...), set, members, hops), targetASN)
+}
+
+// appendAttested appends the fields that an attestation covers, with or without a tree.
+func appendAttested(dst []byte, set *SetHash, members *Bitmap, hops []bgpsec.Hop) []byte {
 	octets := members.Encode()
-	dst = append(append(append(dst, label...), set[:]...), octets[:]...)
-	return binary.BigEndian.AppendUint32(appendHops(dst, hops), targetASN)
+	return appendHops(append(append(dst, set[:]...), octets[:]...), hops)
+}
+
+// AppendUntargetedInput appends the octets that GetSignature signs, except for the last field, which AppendTarget adds.
+func (a *Attestation) AppendUntargetedInput(dst []byte, set *SetHash, hops []bgpsec.Hop) []byte {
+	if a.Tree != nil {
+		return a.Tree.appendRoot(dst)
+	}
+	return appendAttested(append(dst, label...), set, &a.Members, hops)
+}
+
+// AppendTarget completes the input of a signature.
+func AppendTarget(dst []byte, targetASN uint32) []byte {
+	return binary.BigEndian.AppendUint32(dst, targetASN)
 }
 
 // GetTargetASN returns the target of hops[index] on a path that was sent to receiverASN.

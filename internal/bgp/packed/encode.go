@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 
+	"pathseal.example/pathseal/internal/base/pool"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/crypto/p256"
@@ -75,8 +76,9 @@ type Encoder struct {
 	pathNumbers []uint16
 	pathCount   uint16
 	// set is the current set, and isSetDefined says that its record was a definition.
-	set          SetHash
-	isSetDefined bool
+	set             SetHash
+	isSetDefined    bool
+	signatureOffset int
 	treeEncoder
 }
 
@@ -99,6 +101,7 @@ func (e *Encoder) Append(dst []byte, record *Record) []byte {
 	if e.isOpen && len(dst)-e.messageStart+maxLength > bgp.MaxExtendedMessageLength {
 		dst = e.finishMessage(dst)
 	}
+	dst = pool.ReserveCapacity(dst, maxLength)
 	isDefinition := record.Set.Encoding != nil
 	needsSet := !e.isOpen || e.set != record.Set.Hash || isDefinition && !e.isSetDefined
 	if !e.isOpen {
@@ -113,9 +116,14 @@ func (e *Encoder) Append(dst []byte, record *Record) []byte {
 	dst = e.definePath(dst, record)
 	isMinimal := bgp.MaxExtendedMessageLength < maxLength+messageHeaderLength
 	var treeNumbers [bgpsec.MaxHops]uint16
+	e.signatureOffset = 0
 	for index := range record.Attestations {
 		if attestation := &record.Attestations[index]; attestation.Tree != nil {
+			start := len(dst)
 			dst, treeNumbers[index] = e.defineTree(dst, attestation, isMinimal)
+			if index == 0 && len(dst) > start {
+				e.signatureOffset = start + 1 // The signature follows the type of the record.
+			}
 		}
 	}
 	if record.IsResign {
@@ -134,6 +142,9 @@ func (e *Encoder) Append(dst []byte, record *Record) []byte {
 			dst = appendBitmap(dst, &attestation.Members)
 		}
 		if attestation.Tree == nil {
+			if index == 0 {
+				e.signatureOffset = len(dst)
+			}
 			dst = append(dst, attestation.Signature[:]...)
 		} else {
 			dst[lengthIndex] |= leafFlag
@@ -143,6 +154,10 @@ func (e *Encoder) Append(dst []byte, record *Record) []byte {
 	}
 	return dst
 }
+
+// GetSignatureOffset returns where in the buffer the last Append has written the signature of its record's first attestation.
+// It returns 0 if that is the signature of a tree that the message already had.
+func (e *Encoder) GetSignatureOffset() int { return e.signatureOffset }
 
 func (e *Encoder) definePath(dst []byte, record *Record) []byte {
 	if missingCount := record.PathKey + 1 - len(e.pathNumbers); missingCount > 0 {

@@ -32,8 +32,11 @@ type Message struct {
 	Sets  []Set
 	Items []Item
 	Trees []*Tree
+	// Length is that of the body.
+	Length int
 
 	attestations []Attestation
+	hasher       TreeHasher
 }
 
 // GetAttestations returns those of an item, the most recent hop's first.
@@ -41,8 +44,12 @@ func (m *Message) GetAttestations(item *Item) []Attestation {
 	return m.attestations[item.attestationStart:item.attestationEnd]
 }
 
+// CountAttestations returns the number of attestations in all items.
+func (m *Message) CountAttestations() int { return len(m.attestations) }
+
 // Parse decodes the framing of body, and reuses the slices of m. It does not look into templates or sets.
 func (m *Message) Parse(body []byte) error {
+	m.Length = len(body)
 	m.Paths = m.Paths[:0]
 	m.Sets = m.Sets[:0]
 	m.Items = m.Items[:0]
@@ -72,6 +79,7 @@ func (m *Message) Parse(body []byte) error {
 			return ErrMalformed
 		}
 	}
+	m.hasher.ComputeRoots(m.Trees)
 	return nil
 }
 

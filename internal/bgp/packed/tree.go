@@ -2,7 +2,6 @@ package packed
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"math/bits"
 
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
@@ -41,7 +40,7 @@ type Tree struct {
 	root Node
 	// given has bit n if node n is in nodes, which ascend by number. No given node is below another one.
 	given uint64
-	// nodes can end with nodes 4 to 7, which setNodes has computed.
+	// nodes can end with nodes 4 to 7, which a TreeHasher has computed.
 	nodes []Node
 }
 
@@ -56,34 +55,30 @@ var subtreeMasks = func() (masks [2 * MaxLeafCount]uint64) {
 
 func getLeafBit(leaf uint8) uint64 { return 1 << (MaxLeafCount + uint(leaf)) }
 
-// NewTree returns an unsigned tree for leafCount leaves, from 1 to MaxLeafCount. seed must be random. SetLeaves completes it.
+// NewTree returns an unsigned tree for leafCount leaves, from 1 to MaxLeafCount. seed must be random. SetLeaves and
+// TreeHasher.ComputeRoots complete it.
 func NewTree(seed Salt, leafCount int) *Tree {
 	return &Tree{seed: seed, given: (1<<leafCount - 1) << MaxLeafCount}
 }
 
 func (t *Tree) countGivenNodes() int { return bits.OnesCount64(t.given) }
 
-// SetLeaves takes the first digests, which are those of the leaves' inputs, and returns the others.
-func (t *Tree) SetLeaves(digests [][sha256.Size]byte) (remaining [][sha256.Size]byte) {
-	t.setNodes(func(index int) Node { return Node(digests[index][:]) })
-	return digests[t.countGivenNodes():]
+// SetLeaves takes the digests of the leaves' inputs.
+func (t *Tree) SetLeaves(digests [][sha256.Size]byte) {
+	for index := range t.allocateNodes() {
+		t.nodes[index] = Node(digests[index][:])
+	}
 }
 
-// setNodes stores the given nodes, and computes the root.
-func (t *Tree) setNodes(getNode func(index int) Node) {
-	count := t.countGivenNodes()
-	capacity := count
-	if count >= minCachingNodeCount {
-		capacity += quarterCount
+// allocateNodes returns the number of given nodes, which the caller must set.
+func (t *Tree) allocateNodes() (givenCount int) {
+	givenCount = t.countGivenNodes()
+	if givenCount >= minCachingNodeCount {
+		t.nodes = make([]Node, givenCount+quarterCount)
+	} else {
+		t.nodes = make([]Node, givenCount)
 	}
-	t.nodes = make([]Node, count, capacity)
-	for index := range t.nodes {
-		t.nodes[index] = getNode(index)
-	}
-	for number := quarterCount; len(t.nodes) < capacity; number++ {
-		t.nodes = append(t.nodes, t.computeNode(number))
-	}
-	t.root = t.computeNode(1)
+	return givenCount
 }
 
 func (t *Tree) getGivenNode(number int) *Node {
@@ -101,11 +96,9 @@ func (t *Tree) computeNode(number int) Node {
 	if cached := t.countGivenNodes() + number - quarterCount; number >= quarterCount && cached < len(t.nodes) {
 		return t.nodes[cached]
 	}
-	var input [1 + 3*nodeLength]byte
-	*(*Salt)(input[:]) = t.seed
-	input[nodeLength] = byte(number)
-	*(*Node)(input[nodeLength+1:]) = t.computeNode(2 * number)
-	*(*Node)(input[2*nodeLength+1:]) = t.computeNode(2*number + 1)
+	var input nodeInput
+	lower, higher := t.computeNode(2*number), t.computeNode(2*number+1)
+	input.setFields(&t.seed, number, &lower, &higher)
 	digest := sha256.Sum256(input[:])
 	return Node(digest[:])
 }
@@ -136,7 +129,11 @@ func (t *Tree) findProofNodes(leaves uint64) uint64 {
 
 // AppendRootInput appends the octets that the tree's signer signs towards targetASN.
 func (t *Tree) AppendRootInput(dst []byte, targetASN uint32) []byte {
-	return binary.BigEndian.AppendUint32(append(append(append(dst, rootLabel...), t.seed[:]...), t.root[:]...), targetASN)
+	return AppendTarget(t.appendRoot(dst), targetASN)
+}
+
+func (t *Tree) appendRoot(dst []byte) []byte {
+	return append(append(append(dst, rootLabel...), t.seed[:]...), t.root[:]...)
 }
 
 // ComputeRootDigest returns the digest that Signature signs.
@@ -149,9 +146,8 @@ func (t *Tree) GetCacheIndex() uint8 { return t.seed[0] }
 
 // appendLeafInput appends the octets of the attestation's leaf. hops starts with the signer's.
 func (a *Attestation) appendLeafInput(dst []byte, set *SetHash, hops []bgpsec.Hop) []byte {
-	octets := a.Members.Encode()
 	dst = append(append(append(dst, a.Tree.seed[:]...), MaxLeafCount+a.Leaf), a.Salt[:]...)
-	return appendHops(append(append(dst, set[:]...), octets[:]...), hops)
+	return appendAttested(dst, set, &a.Members, hops)
 }
 
 func (a *Attestation) getLeafNode() *Node { return a.Tree.getGivenNode(MaxLeafCount + int(a.Leaf)) }

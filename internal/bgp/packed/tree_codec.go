@@ -116,7 +116,9 @@ func (m *Message) parseTree(input *cryptobyte.String) bool {
 		!isValidNodeMask(tree.given) || !input.ReadBytes(&nodes, tree.countGivenNodes()*nodeLength) {
 		return false
 	}
-	tree.setNodes(func(index int) Node { return Node(nodes[index*nodeLength:]) })
+	for index := range tree.allocateNodes() {
+		tree.nodes[index] = Node(nodes[index*nodeLength:])
+	}
 	m.Trees = append(m.Trees, tree)
 	return true
 }

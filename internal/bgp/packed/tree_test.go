@@ -36,6 +36,7 @@ func drawLeaves(random *rand.Rand, leafCount int) (attestations []Attestation) {
 		attestations[leaf].AddDigestInput(&digester, &testSet.Hash, testPath.Hops, 0)
 	}
 	tree.SetLeaves(digester.ComputeDigests())
+	new(TreeHasher).ComputeRoots([]*Tree{tree})
 	return attestations
 }
 

@@ -38,6 +38,9 @@ func Run(routeCount int, work func()) {
 		work()
 		return
 	}
+	if routeCount >= minBurstSize {
+		pacer.extendBurst()
+	}
 	executor.Run(work)
 }
 

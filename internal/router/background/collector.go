@@ -6,31 +6,80 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"time"
 )
 
 const (
 	// garbageAllowance is how much garbage the heap may hold, unless that exceeds the live heap.
 	garbageAllowance = 8 << 20
 	minGCPercent     = 20
+	// burstAllowance replaces it from a batch of minBurstSize signatures until burstTimeout after the last. A collection stops the
+	// world twice, which takes tens of milliseconds while background threads wait for a processor. See journal/resign-by-record.md.
+	burstAllowance = 32 << 20
+	minBurstSize   = 256
+	burstTimeout   = time.Second
 )
+
+// collectorPacer sets GOGC.
+type collectorPacer struct {
+	mutex sync.Mutex
+	// percent is the current GOGC, or 0 if the pacer is not started.
+	percent int
+	// burstTimer is set during a burst.
+	burstTimer *time.Timer
+}
+
+var pacer collectorPacer
 
 // LimitGarbage lowers GOGC as the live heap grows, unless the environment sets it. A large heap is
 // mostly pointer-free queues and ROAs, which are cheap to mark and expensive to double.
 var LimitGarbage = sync.OnceFunc(func() {
 	if os.Getenv("GOGC") == "" {
-		adjustGCPercent(100)
+		pacer.followCollections()
 	}
 })
 
-// adjustGCPercent runs again after each collection.
-func adjustGCPercent(current int) {
+// followCollections runs again after each collection.
+func (p *collectorPacer) followCollections() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.updatePercent()
+	runtime.AddCleanup(new([64]byte), (*collectorPacer).followCollections, p)
+}
+
+// extendBurst starts a burst, or delays its end.
+func (p *collectorPacer) extendBurst() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.burstTimer != nil {
+		p.burstTimer.Reset(burstTimeout)
+	} else if p.percent != 0 {
+		p.burstTimer = time.AfterFunc(burstTimeout, p.endBurst)
+		p.updatePercent()
+	}
+}
+
+func (p *collectorPacer) endBurst() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.burstTimer = nil
+	p.updatePercent()
+}
+
+func (p *collectorPacer) updatePercent() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
-	// Steps of minGCPercent make changes, each of which stops the world, rare.
-	percent := int(100*garbageAllowance/max(samples[0].Value.Uint64(), garbageAllowance)) / minGCPercent * minGCPercent
-	percent = max(percent, minGCPercent)
-	if percent != current {
+	if percent := computeGCPercent(samples[0].Value.Uint64(), p.burstTimer != nil); percent != p.percent {
+		p.percent = percent
 		debug.SetGCPercent(percent)
 	}
-	runtime.AddCleanup(new([64]byte), adjustGCPercent, percent)
+}
+
+// computeGCPercent returns a multiple of minGCPercent. That makes changes, each of which stops the world, rare.
+func computeGCPercent(liveBytes uint64, isBurst bool) int {
+	allowance := uint64(garbageAllowance)
+	if isBurst {
+		allowance = burstAllowance
+	}
+	return max(int(100*allowance/max(liveBytes, garbageAllowance))/minGCPercent*minGCPercent, minGCPercent)
 }

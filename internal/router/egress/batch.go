@@ -30,6 +30,9 @@ type group struct {
 	template []byte
 	// canBeSigned means that the route is path-valid and that the peer takes signed routes.
 	canBeSigned bool
+	// These belong to a group of findResignGroup. hasUniformPCount is the second result of policy.Export.GetUniformPCount.
+	hasUniformPCount bool
+	resignedPath     rib.PathID
 }
 
 // routeFormat is the signature format in which a route is sent if it is sent signed.
@@ -91,12 +94,12 @@ type signedRoute struct {
 
 // batch is a copy of dequeued routes, which is encoded outside the transaction.
 type batch struct {
-	sender         *Sender
-	export         *policy.Export
-	key            *SigningKey
-	signatureCache *signatureCache
-	write          *pendingWrite
-	sendsPathKeys  bool
+	sender                    *Sender
+	export                    *policy.Export
+	key                       *SigningKey
+	signatureCache            *signatureCache
+	write                     *pendingWrite
+	sendsPathKeys, signsTrees bool
 	// size counts the prefixes and words visited, and weight the work for signatures.
 	size, weight int
 
@@ -129,6 +132,7 @@ func newBatch(s *Sender, pools *batchPools) *batch {
 	b.export = s.GetExport()
 	b.key = s.getSigningKey()
 	b.sendsPathKeys = s.sendsPathKeys
+	b.signsTrees = s.sendsTrees && s.pipeline.signsTrees.Load()
 	b.signatureCache = s.signatureCache
 	b.write = pools.writes.Get()
 	b.write.pools = pools

@@ -136,6 +136,7 @@ func (s *Sender) dequeueBatch(tx *rib.ReadTx, selected lane) *batch {
 	b.copyRoutes(tx)
 	b.copyAlternatives(tx)
 	b.extendAttestations(tx)
+	b.offerResigns()
 	s.writes = append(s.writes, b.write)
 	s.sentCount += uint64(b.write.routeCount)
 	return b

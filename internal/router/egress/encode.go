@@ -48,6 +48,7 @@ func (b *batch) encodeMessages() *pendingWrite {
 	if len(b.items) > 0 {
 		b.encodePacked()
 	}
+	b.appendReused()
 	for position := 0; b.oversized != nil && position < len(b.routes); position++ {
 		if route := &b.routes[position]; b.oversized[route.prefix] {
 			b.write.oversized = append(b.write.oversized, route.index)

@@ -2,7 +2,6 @@ package egress
 
 import (
 	"pathseal.example/pathseal/internal/base/pool"
-	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/router/rib"
 )
@@ -28,7 +27,7 @@ type packedItem struct {
 	group   uint16
 	// changedCount is that of a selectedRoute, but at most the number of received hops.
 	changedCount int8
-	// stored is the group of the first member, or 0 if the router is the first signer or the item is from a resignPlan.
+	// stored is the group of the first member, or 0 if the router is the first signer.
 	stored rib.GroupID
 	// The item's attestations are the router's, if it signs, and then the received ones that are sent.
 	attestationStart, attestationEnd int32
@@ -61,14 +60,12 @@ type packedRoutes struct {
 		item int32
 	}
 	weighedGroups [256]rib.GroupID
-	// resignGroups holds, by a hash of the path, a position in batch.groups. A collision only repeats a path.
-	resignGroups [512]uint16
-	// recordedHops are those of the last call of recordSentKeys.
-	recordedHops []bgpsec.Hop
 
 	signerItems []signerItem
 	treeBuilder
-	planBuilder
+	resignDequeue
+	resignSharing
+	indexes       []rib.Index
 	setWords      []setWord
 	originMembers []originMember
 }
@@ -76,6 +73,9 @@ type packedRoutes struct {
 func getGroupSlot(group rib.GroupID) uint8 { return uint8(uint32(group) * 0x9e3779b1 >> 24) }
 
 func (r *packedRoutes) resetPacked() {
+	clear(r.reused)
+	r.reused = r.reused[:0]
+	r.unqueuedWords = r.unqueuedWords[:0]
 	if len(r.sets) == 0 {
 		return
 	}
@@ -85,7 +85,8 @@ func (r *packedRoutes) resetPacked() {
 	r.sets = r.sets[:0]
 	r.items = r.items[:0]
 	r.attestations = r.attestations[:0]
-	r.recordedHops = r.recordedHops[:0]
+	r.resignWords = r.resignWords[:0]
+	r.offered = nil
 	clear(r.storedSets)
 	clear(r.originSets)
 	clear(r.itemCache[:])
@@ -257,11 +258,15 @@ func (s *Sender) assignOriginMembers(class *originClass, members []originMember)
 func (b *batch) findStoredSet(tx *rib.ReadTx, id rib.SetID) int32 {
 	position, isKnown := b.storedSets[id]
 	if !isKnown {
-		_, encodingLength := tx.GetSetSize(id)
-		position = b.addSet(tx, batchSet{hash: tx.GetSetHash(id), stored: id}, encodingLength)
+		position = b.addStoredSet(tx, id)
 		b.storedSets[id] = position
 	}
 	return position
+}
+
+func (b *batch) addStoredSet(tx *rib.ReadTx, id rib.SetID) int32 {
+	_, encodingLength := tx.GetSetSize(id)
+	return b.addSet(tx, batchSet{hash: tx.GetSetHash(id), stored: id}, encodingLength)
 }
 
 func (b *batch) findOriginSet(set *originSet) int32 {
@@ -332,13 +337,13 @@ func (b *batch) findItem(tx *rib.ReadTx, setPosition int32, key itemKey) int32 {
 		}
 	}
 	added.attestationStart = int32(len(b.attestations))
-	b.attestations = append(b.attestations, make([]packed.Attestation, signerCount)...)
+	b.attestations = append(pool.ReserveCapacity(b.attestations, signerCount+sentCount), make([]packed.Attestation, signerCount)...)
 	if sentCount > 0 {
 		b.attestations = tx.AppendAttestations(b.attestations, key.stored, sentCount)
 	}
 	added.attestationEnd = int32(len(b.attestations))
 	set.lastItem = int32(len(b.items))
-	b.items = append(b.items, added)
+	*pool.ExtendSlice(&b.items) = added
 	return set.lastItem
 }
 

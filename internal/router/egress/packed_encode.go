@@ -19,6 +19,9 @@ func (b *batch) encodePacked() {
 		}
 	}
 	b.write.messages = b.packedEncoder.Finish(messages)
+	if b.offered != nil {
+		b.offered.finishEncoding(b.write.messages)
+	}
 }
 
 func (b *batch) appendItems(messages []byte, source *batchSet, isResign bool) []byte {
@@ -39,8 +42,12 @@ func (b *batch) appendItems(messages []byte, source *batchSet, isResign bool) []
 			record.PathKey++
 			record.Path.Template = b.groups[item.group].template
 		}
-		if len(record.Attestations) > 0 { // Over iBGP, a re-sign can have changed nothing.
-			messages = b.packedEncoder.Append(messages, &record)
+		if len(record.Attestations) == 0 { // Over iBGP, a re-sign can have changed nothing.
+			continue
+		}
+		messages = b.packedEncoder.Append(messages, &record)
+		if offset := b.packedEncoder.GetSignatureOffset(); offset > 0 && b.offered != nil && b.sender.isSigning() {
+			b.offered.addSignature(offset, &record)
 		}
 	}
 	return messages
@@ -63,7 +70,7 @@ func (b *batch) queueAttestations(queue *signingQueue) {
 			}
 		}
 	}
-	if len(b.signerItems) >= minTreeLeafCount && b.sender.sendsTrees && b.sender.pipeline.signsTrees.Load() {
+	if len(b.signerItems) >= minTreeLeafCount && b.signsTrees {
 		b.queueTrees(queue)
 		return
 	}

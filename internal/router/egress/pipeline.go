@@ -69,7 +69,7 @@ type Pipeline struct {
 	unrestricted rib.Set
 	log          changeLog
 	recent       recentChanges
-	plans        planCache
+	resigns      resignCache
 	// emergencyASNs lists the networks whose emergency rollover is draining.
 	emergencyASNs []uint32
 	// pauseTimer is set while only the re-signs of emergencies are sent.
@@ -98,7 +98,7 @@ func (p *Pipeline) listSenders() (senders []*Sender) {
 
 func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk bool) {
 	p.releaseOriginMembers(changes)
-	p.plans.invalidatePlans(changes)
+	p.resigns.invalidateRoutes(changes)
 	changeCount := 0
 	for _, change := range changes {
 		switch {

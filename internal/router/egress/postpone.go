@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -82,4 +83,31 @@ func (s *Sender) findPostponed(tx *rib.ReadTx, word setWord) uint64 {
 	}
 	word.mask &^= s.alternatives.GetWord(word.index)
 	return filterByPath(tx, word, func(path rib.PathID) bool { return tx.DependsOn(path, keys) })
+}
+
+// postponeMembers is findPostponed for the scanned members of a set. It postpones them, and removes them from queued.
+func (b *batch) postponeMembers(tx *rib.ReadTx, set rib.SetID, queued *queuedMembers) {
+	state := &b.sender.pipeline.postponement
+	candidates := queued.all
+	if len(state.knownKeys) == 1 {
+		candidates.Subtract(&queued.resigned)
+	}
+	if state.keys == nil || candidates.IsEmpty() {
+		return
+	}
+	var postponed packed.Bitmap
+	for slot := range b.scan.Groups {
+		if group := &b.scan.Groups[slot]; group.Members.Overlaps(&candidates) && tx.DependsOn(tx.GetGroupPath(group.ID), state.keys) {
+			postponed.Merge(&group.Members)
+		}
+	}
+	postponed.Intersect(&candidates)
+	for _, members := range [...]*packed.Bitmap{&queued.all, &queued.resigned, &queued.resignedRepeatedly} {
+		members.Subtract(&postponed)
+	}
+	b.postponedWords = tx.AppendMemberWords(b.postponedWords[:0], set, &postponed)
+	for _, word := range b.postponedWords {
+		b.sender.queue.postpone(setWord{word.Index, word.Mask})
+	}
+	b.size += len(b.postponedWords)
 }

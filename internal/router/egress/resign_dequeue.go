@@ -7,8 +7,45 @@ import (
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 )
+
+// A record that dequeueResigns adds weighs leafWeight, or routeWeight if it needs a signature. Each word of its routes weighs 1.
+const leafWeight = 12
+
+// resignDequeue is the part of a batch that dequeues re-signs a set at a time.
+type resignDequeue struct {
+	// firstSet is the first set that has added to resignWords.
+	firstSet    rib.SetID
+	resignWords []resignWord
+	// unqueuedWords holds the other scanned members of those sets, for which findResignable was false.
+	unqueuedWords []setWord
+	// resignGroups holds, by a hash of the path, a position in batch.groups. A collision only repeats a path.
+	resignGroups [512]uint16
+
+	// The remaining fields are scratch memory.
+	scan                        rib.SetScan
+	memberWords, postponedWords []rib.Word
+	sendable                    rib.Set
+	attributes                  policy.Attributes
+}
+
+// queuedMembers is a resignWord for the members of a set.
+type queuedMembers struct{ all, resigned, resignedRepeatedly packed.Bitmap }
+
+// countChangedHops returns the number of received hops of the route to index that have changed since it was last sent.
+// lastCount is the number that its last re-sign changed.
+func (w *resignWord) countChangedHops(index rib.Index, lastCount int) int {
+	switch bit := uint64(1) << (index % 64); {
+	case w.resignedRepeatedly&bit != 0:
+		return changedAllHops
+	case w.resigned&bit != 0:
+		return lastCount
+	default:
+		return 0
+	}
+}
 
 // dequeueResigns dequeues the members of a stored set that need only a re-sign. The export policy has accepted their
 // routes, so it is not applied again. It leaves them queued if some may have to be sent unsigned.
@@ -17,111 +54,138 @@ func (b *batch) dequeueResigns(tx *rib.ReadTx, selected lane, set rib.SetID) {
 	if tx.HasRetiredRoutes() && s.stripsRetiredRoutes() || s.isSigning() && b.key == nil || s.mayLackTreeFormat(tx) {
 		return
 	}
-	b.findCandidates(tx, selected, set)
-	plan := b.findPlan(tx, set)
-	if plan.routeCount == 0 || !s.bgpsec[plan.family] {
+	if b.reuseResigns(selected, set) {
 		return
 	}
-	for _, word := range plan.words {
-		s.queue.dequeue(word, word.mask)
+	tx.ScanSelectedRoutes(&b.scan, set)
+	b.memberWords = tx.AppendMemberWords(b.memberWords[:0], set, &b.scan.Members)
+	if len(b.memberWords) == 0 || !s.bgpsec[tx.GetPrefix(rib.GetFirstIndex(b.memberWords[0].Index, b.memberWords[0].Mask)).Family] {
+		return
 	}
-	b.write.words = append(b.write.words, plan.words...)
-	b.write.routeCount += plan.routeCount
-	b.weight += routeWeight + plan.routeCount*packedResignWeight
-	var ownHops []bgpsec.Hop
-	if s.isSigning() {
-		ownHops = []bgpsec.Hop{{ASN: s.pipeline.options.ASN, SKI: b.key.SKI}}
+	queued := b.findQueuedMembers(tx, selected, set)
+	if selected == laneResigns {
+		b.postponeMembers(tx, set, &queued)
 	}
-	setPosition := b.findStoredSet(tx, set)
-	b.addPlannedItems(&b.sets[setPosition], plan, ownHops)
+	members := b.addResignItems(tx, set, &queued)
+	if members != b.scan.Members {
+		b.memberWords = tx.AppendMemberWords(b.memberWords[:0], set, &members)
+	}
+	if len(b.resignWords) == 0 {
+		b.firstSet = set
+	}
+	for _, word := range b.memberWords {
+		dequeued := s.queue.dequeue(setWord{word.Index, word.Mask}, word.Mask)
+		b.resignWords = append(b.resignWords, dequeued.resignWord)
+		b.write.words = append(b.write.words, dequeued.setWord)
+	}
+	b.write.routeCount += members.Count()
+	b.weight += len(b.memberWords)
 }
 
-// findCandidates sets the candidates of the batch's plan. It postpones the members of set that wait for another rollover.
-func (b *batch) findCandidates(tx *rib.ReadTx, selected lane, set rib.SetID) {
+// findResignable returns the prefixes of word that can be dequeued from a lane, and for which the peer needs only a re-sign.
+func (s *Sender) findResignable(selected lane, word setWord) uint64 {
+	if word.mask = s.queue.findSendable(selected, word); word.mask == 0 {
+		return 0
+	}
+	return s.findSignedAtPeer(word)
+}
+
+// findQueuedMembers applies findResignable to the scanned members. It visits them only if they are not all alike.
+func (b *batch) findQueuedMembers(tx *rib.ReadTx, selected lane, set rib.SetID) (queued queuedMembers) {
 	s := b.sender
-	b.indexes = tx.AppendSetIndexes(b.indexes[:0], set)
-	b.setWords = appendIndexWords(b.setWords[:0], b.indexes)
-	b.plan.candidates = b.plan.candidates[:0]
-	for _, word := range b.setWords {
-		word.mask = s.queue.findSendable(selected, word)
-		if word.mask == 0 {
+	unqueuedCount := len(b.unqueuedWords)
+	var resigned, notResigned, resignedRepeatedly uint64
+	for position := range b.memberWords {
+		scanned := &b.memberWords[position]
+		word := s.queue.getResignWord(setWord{scanned.Index, s.findResignable(selected, setWord{scanned.Index, scanned.Mask})})
+		if word.mask != scanned.Mask {
+			b.unqueuedWords = append(b.unqueuedWords, setWord{scanned.Index, scanned.Mask &^ word.mask})
+		}
+		resigned |= word.resigned
+		notResigned |= word.mask &^ word.resigned
+		resignedRepeatedly |= word.resignedRepeatedly
+		scanned.Mask = word.mask
+	}
+	queued.all = b.scan.Members
+	if len(b.unqueuedWords) > unqueuedCount {
+		for _, word := range b.memberWords {
+			b.sendable.AddWord(word.Index, word.Mask)
+		}
+		queued.all = tx.FindMembersIn(set, &queued.all, &b.sendable)
+		for _, word := range b.memberWords {
+			b.sendable.RemoveWord(word.Index, word.Mask)
+		}
+	}
+	if notResigned == 0 {
+		queued.resigned = queued.all
+	} else if resigned != 0 {
+		queued.resigned = tx.FindMembersIn(set, &queued.all, &s.queue.resigned)
+	}
+	if resignedRepeatedly != 0 {
+		queued.resignedRepeatedly = tx.FindMembersIn(set, &queued.all, &s.queue.resignedRepeatedly)
+	}
+	return queued
+}
+
+// addResignItems adds an item for each group of the queued members and number of changed hops, and returns the members of all.
+// It omits the paths on which the router's pCount depends on the prefix.
+func (b *batch) addResignItems(tx *rib.ReadTx, set rib.SetID, queued *queuedMembers) (members packed.Bitmap) {
+	resignedOnce, unchanged := queued.resigned, queued.all
+	resignedOnce.Subtract(&queued.resignedRepeatedly)
+	unchanged.Subtract(&queued.resigned)
+	setPosition, itemCount := int32(noItem), len(b.items)
+	for slot := range b.scan.Groups {
+		scanned := &b.scan.Groups[slot]
+		if !scanned.Members.Overlaps(&queued.all) {
 			continue
 		}
-		word.mask = s.findSignedAtPeer(word)
-		word.mask &^= b.postponeWord(tx, selected, word)
-		if word.mask != 0 {
-			b.plan.candidates = append(b.plan.candidates, s.queue.getResignWord(word))
+		group := b.findResignGroup(tx, tx.GetGroupPath(scanned.ID))
+		if !b.groups[group].hasUniformPCount {
+			continue
 		}
+		if setPosition == noItem {
+			setPosition = b.addStoredSet(tx, set)
+		}
+		addItem := func(selected *packed.Bitmap, changedCount int) {
+			if added := scanned.Members; added.Overlaps(selected) {
+				added.Intersect(selected)
+				b.items[b.findItem(tx, setPosition, itemKey{scanned.ID, group, int8(changedCount)})].members.Merge(&added)
+				members.Merge(&added)
+			}
+		}
+		addItem(&unchanged, 0)
+		addItem(&resignedOnce, tx.GetGroupChangedHopCount(scanned.ID))
+		addItem(&queued.resignedRepeatedly, changedAllHops)
 	}
+	weight := routeWeight
+	if b.signsTrees {
+		weight = leafWeight
+	}
+	b.weight += (len(b.items) - itemCount) * weight
+	return members
 }
 
-// findPlan returns a plan for the candidates, which is valid until the next call.
-func (b *batch) findPlan(tx *rib.ReadTx, set rib.SetID) *resignPlan {
-	p := b.sender.pipeline
-	hash := tx.GetSetHash(set)
-	setSize, _ := tx.GetSetSize(set)
-	isShared := len(p.senders) >= minSharingSenderCount && setSize >= minSharedRouteCount
-	if isShared {
-		plan := p.plans.findPlan(&hash, b.plan.candidates)
-		if plan != nil && (!b.sender.isSigning() || b.export.HasSamePrependRules(plan.export)) {
-			return plan
-		}
-	}
-	b.buildPlan(tx, set, b.export)
-	if isShared && b.plan.routeCount >= minSharedRouteCount {
-		p.plans.storePlan(&hash, &b.plan)
-	}
-	return &b.plan
-}
-
-// addPlannedItems adds an item for each record of plan. ownHops holds the router's hop if it signs.
-func (b *batch) addPlannedItems(set *batchSet, plan *resignPlan, ownHops []bgpsec.Hop) {
-	firstItem := int32(len(b.items))
-	for position := range plan.records {
-		record := &plan.records[position]
-		if len(ownHops) > 0 {
-			ownHops[0].PCount = record.pCount
-		}
-		item := packedItem{
-			members: record.members, changedCount: int8(record.changedCount), previous: set.lastItem,
-			signer:           firstItem + int32(record.signer),
-			group:            b.findResignGroup(ownHops, plan.hops[record.hopStart:][:record.hopCount], record.path),
-			attestationStart: int32(len(b.attestations)),
-		}
-		b.recordSentKeys(b.groups[item.group].Hops)
-		b.attestations = append(b.attestations, make([]packed.Attestation, len(ownHops))...)
-		b.attestations = append(b.attestations, plan.attestations[record.attestationStart:][:record.changedCount]...)
-		item.attestationEnd = int32(len(b.attestations))
-		set.lastItem = int32(len(b.items))
-		b.items = append(b.items, item)
-		if int(record.signer) != position {
-			b.weight += routeWeight
-		}
-	}
-}
-
-// findResignGroup returns the position of a group that has only hops, which it adds if there is none.
+// findResignGroup returns the position of a group that has only the hops to send with a path, which it adds if there is none.
 // The batch has no other groups before copyRoutes.
-func (b *batch) findResignGroup(ownHops, receivedHops []bgpsec.Hop, path rib.PathID) uint16 {
+func (b *batch) findResignGroup(tx *rib.ReadTx, path rib.PathID) uint16 {
 	cached := &b.resignGroups[uint32(path)*0x9e3779b1>>23]
-	position := uint16(len(b.groups))
+	if int(*cached) < len(b.groups) && b.groups[*cached].resignedPath == path {
+		return *cached
+	}
+	s := b.sender
+	*cached = uint16(len(b.groups))
+	b.weight++
 	added := pool.ExtendSlice(&b.groups)
-	added.isSigned = true
-	added.Hops = append(append(added.Hops[:0], ownHops...), receivedHops...)
-	if *cached < position && slices.Equal(b.groups[*cached].Hops, added.Hops) {
-		b.groups = b.groups[:position]
-	} else {
-		*cached = position
+	added.resignedPath, added.isSigned = path, true
+	tx.LoadAccepted(path, &added.Attributes)
+	added.IsUnsigned = false
+	var pCount uint8
+	pCount, added.hasUniformPCount = b.export.GetUniformPCount(&added.Attributes)
+	if s.isSigning() {
+		added.Hops = slices.Insert(added.Hops, 0, bgpsec.Hop{ASN: s.pipeline.options.ASN, PCount: pCount, SKI: b.key.SKI})
+	}
+	for index := 0; added.hasUniformPCount && index < len(added.Hops); index++ {
+		s.recordSentKey(model.KeyID{ASN: added.Hops[index].ASN, SKI: added.Hops[index].SKI})
 	}
 	return *cached
-}
-
-// recordSentKeys adds the keys of hops to the sender's sentKeys.
-func (b *batch) recordSentKeys(hops []bgpsec.Hop) {
-	for index := range hops {
-		if index >= len(b.recordedHops) || hops[index] != b.recordedHops[index] {
-			b.sender.recordSentKey(model.KeyID{ASN: hops[index].ASN, SKI: hops[index].SKI})
-		}
-	}
-	b.recordedHops = append(b.recordedHops[:0], hops...)
 }

@@ -21,6 +21,7 @@ type treeBuilder struct {
 	leafDigester bgpsec.Digester
 	randomBytes  []byte
 	trees        []*packed.Tree
+	treeHasher   packed.TreeHasher
 }
 
 // queueTrees puts the attestations of b.signerItems in trees of about equal size, and queues the signature of each root.
@@ -41,10 +42,10 @@ func (b *batch) queueTrees(queue *signingQueue) {
 			random = random[saltLength:]
 			own.AddDigestInput(&b.leafDigester, &b.sets[signer.set].hash, b.groups[b.items[signer.item].group].Hops, b.sender.peerASN)
 		}
+		tree.SetLeaves(b.leafDigester.ComputeDigests())
 	}
-	digests := b.leafDigester.ComputeDigests()
+	b.treeHasher.ComputeRoots(b.trees)
 	for _, tree := range b.trees {
-		digests = tree.SetLeaves(digests)
 		queue.AddInput(func(dst []byte) []byte { return tree.AppendRootInput(dst, b.sender.peerASN) })
 		queue.addTarget(signatureTarget{signature: &tree.Signature})
 	}

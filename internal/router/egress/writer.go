@@ -170,7 +170,8 @@ func (s *Sender) sendBulkBatch() {
 	s.bulkDequeueMutex.Unlock()
 	dequeuedAt := time.Now()
 	if dequeued != nil {
-		background.Run(len(dequeued.signedRoutes)+len(dequeued.items), func() { write = dequeued.encode() })
+		dequeued.waitForReused()
+		background.Run(dequeued.countSignatures(), func() { write = dequeued.encode() })
 	}
 	s.releaseEncoder()
 	encodedAt := time.Now()

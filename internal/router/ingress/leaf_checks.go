@@ -1,44 +1,72 @@
 package ingress
 
 import (
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/bgp/packed"
-	"pathseal.example/pathseal/internal/crypto/p256"
 )
 
-// leafChecks turns the check of a leaf into that of its tree's signature, which distinctChecks then verifies once for all leaves.
+// maxLeafCheckCount is the number of leaves that are hashed together. Their inputs fit in a processor's first cache.
+const maxLeafCheckCount = 128
+
+// leafChecks is the part of a verifier that compares leaves with their trees. The leaves of a tree share one item, for its signature.
 type leafChecks struct {
+	leafDigester bgpsec.Digester
+	// leaves has one element for each input of leafDigester.
 	leaves []leafCheck
+	// recentRoots is direct-mapped by tree. A collision only repeats an item.
+	recentRoots [256]rootCheck
+	hasRoots    bool
 }
 
 type leafCheck struct {
 	attestation *packed.Attestation
-	// index is that among the checks of a verifier.
-	index     int32
+	// check is a position in verifier.checks.
+	check int
+}
+
+// rootCheck is the item that verifies the signature of a tree under one key and towards one target.
+type rootCheck struct {
+	tree      *packed.Tree
+	key       *Key
 	targetASN uint32
+	item      int32
 }
 
-// addLeaf refers to attestation until resolveLeaves.
-func (c *leafChecks) addLeaf(index int, attestation *packed.Attestation, targetASN uint32) {
-	c.leaves = append(c.leaves, leafCheck{attestation, int32(index), targetASN})
+// addLeaf adds the check of an attestation of hops[0] that has a tree. It refers to attestation until compareLeaves.
+func (v *verifier) addLeaf(key *Key, attestation *packed.Attestation, set *packed.SetHash, hops []bgpsec.Hop, targetASN uint32) {
+	tree := attestation.Tree
+	v.leaves = append(v.leaves, leafCheck{attestation, len(v.checks)})
+	attestation.AddDigestInput(&v.leafDigester, set, hops, targetASN)
+	if known := &v.recentRoots[tree.GetCacheIndex()]; known.tree == tree && known.key == key && known.targetASN == targetASN {
+		v.checks = append(v.checks, known.item)
+	} else {
+		*known = rootCheck{tree, key, targetASN, int32(len(v.items))}
+		v.hasRoots = true
+		v.AddInput(func(dst []byte) []byte { return tree.AppendRootInput(dst, targetASN) })
+		v.addCheck(key, &tree.Signature)
+	}
+	if len(v.leaves) == maxLeafCheckCount {
+		v.compareLeaves()
+	}
 }
 
-// resolveLeaves replaces the digest of each leaf with that of its root. It makes the item fail if the tree lacks the leaf.
-func (c *leafChecks) resolveLeaves(digests [][32]byte, items []p256.VerifyItem) {
-	// recent is direct-mapped by tree, and holds indexes in c.leaves. A collision costs only a hash.
-	var recent [256]int32
-	for index, leaf := range c.leaves {
-		tree := leaf.attestation.Tree
-		if !leaf.attestation.MatchesLeaf(&digests[leaf.index]) {
-			items[leaf.index].Signature = p256.Signature{} // No key verifies r = 0.
-		}
-		cached := &recent[tree.GetCacheIndex()]
-		if known := &c.leaves[*cached]; index > 0 && known.attestation.Tree == tree && known.targetASN == leaf.targetASN {
-			digests[leaf.index] = digests[known.index]
-		} else {
-			digests[leaf.index] = tree.ComputeRootDigest(leaf.targetASN)
-			*cached = int32(index)
+// compareLeaves makes the check of each added leaf fail if its tree lacks it.
+func (v *verifier) compareLeaves() {
+	digests := v.leafDigester.ComputeDigests()
+	for index, leaf := range v.leaves {
+		if !leaf.attestation.MatchesLeaf(&digests[index]) {
+			v.checks[leaf.check] = noPosition
 		}
 	}
-	clear(c.leaves)
-	c.leaves = c.leaves[:0]
+	clear(v.leaves)
+	v.leaves = v.leaves[:0]
+}
+
+// finishLeaves follows the last addLeaf of a batch.
+func (v *verifier) finishLeaves() {
+	if v.hasRoots {
+		v.compareLeaves()
+		clear(v.recentRoots[:])
+		v.hasRoots = false
+	}
 }

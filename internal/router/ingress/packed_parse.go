@@ -37,6 +37,8 @@ type packedParser struct {
 	resigns       *resignBatch
 	// isBulk means that a batch has been filled.
 	isBulk bool
+	// remainingByteCount is the length of the current and all further messages.
+	remainingByteCount int
 
 	// paths is indexed like message.Paths.
 	paths []messagePath
@@ -58,8 +60,13 @@ func (r *Receiver) ProcessPacked(messages []bgp.Message, requestRoutes func([]pa
 	p.receiver = r
 	p.requestRoutes = requestRoutes
 	p.isBulk = false
+	p.remainingByteCount = 0
+	for _, message := range messages {
+		p.remainingByteCount += len(message.Body)
+	}
 	for index := 0; index < len(messages) && err == nil; index++ {
 		err = p.addMessage(messages[index].Body)
+		p.remainingByteCount -= len(messages[index].Body)
 	}
 	p.flush()
 	p.receiver, p.requestRoutes = nil, nil
@@ -120,6 +127,7 @@ func (p *packedParser) addResign(item *packed.Item) {
 	if p.resigns == nil {
 		p.flush()
 		p.resigns = p.receiver.newResignBatch(p.requestRoutes)
+		p.resigns.reserveCapacity(&p.message, p.remainingByteCount)
 	}
 	path := &p.paths[item.Path]
 	if !path.isAdded {

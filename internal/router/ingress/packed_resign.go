@@ -16,11 +16,15 @@ import (
 
 const (
 	// A batch takes no further re-sign after this many routes or signatures.
-	maxResignRouteCount       = 16 << 10
+	maxResignRouteCount       = 128 << 10
 	maxResignAttestationCount = 2048
-	// One transaction commits maxChunkRouteCount routes, of which each re-sign counts itemRouteCount more than it has.
-	maxChunkRouteCount = 3072
-	itemRouteCount     = 16
+	// One transaction commits re-signs up to maxChunkWeight. Each weighs itemWeight, and 1 for each of its routes.
+	maxChunkWeight = 32 << 10
+	itemWeight     = 64
+	// maxConvertedCount is the number of routes that do not keep their state after which a transaction ends, and
+	// maxGeneralCount the number from which they are committed before the next.
+	maxConvertedCount = 3072
+	maxGeneralCount   = 16 << 10
 	// maxCopiedAttestationCount is the most that a batch of announcements has. A re-sign of 100 bytes can name 256 groups,
 	// and the general batch verifies every hop of each.
 	maxCopiedAttestationCount = maxBatchSize * bgpsec.MaxHops
@@ -80,6 +84,14 @@ func (b *resignBatch) free() {
 	resignBatches.Put(b)
 }
 
+// reserveCapacity prepares for byteCount bytes of messages like the given one. Growing step by step would leave several times the
+// batch's size in garbage.
+func (b *resignBatch) reserveCapacity(message *packed.Message, byteCount int) {
+	attestationCount := min(message.CountAttestations()*byteCount/message.Length*9/8, maxResignAttestationCount) + bgpsec.MaxHops
+	b.attestations = slices.Grow(b.attestations, attestationCount)
+	b.items = slices.Grow(b.items, attestationCount*len(message.Items)/message.CountAttestations())
+}
+
 func (b *resignBatch) isFull() bool {
 	return b.routeCount >= maxResignRouteCount || len(b.attestations) >= maxResignAttestationCount
 }
@@ -118,18 +130,23 @@ func (b *resignBatch) process() {
 func (b *resignBatch) commit() {
 	for items := b.items; len(items) > 0; {
 		if !b.receiver.table.UpdateBulk(transition.CauseUpdate, func(tx *rib.Tx) { items = b.commitChunk(tx, items) }) {
-			break
+			items = nil
 		}
-	}
-	if b.general != nil {
-		b.general.classifyEntries()
-		b.general.verify(true)
-		b.general.commit(true, true)
-		b.general.free()
+		if b.general != nil && (len(items) == 0 || len(b.general.entries) >= maxGeneralCount) {
+			b.commitGeneral()
+		}
 	}
 	if len(b.requests) > 0 {
 		b.requestRoutes(b.requests)
 	}
+}
+
+func (b *resignBatch) commitGeneral() {
+	b.general.classifyEntries()
+	b.general.verify(true)
+	b.general.commit(true, true)
+	b.general.free()
+	b.general = nil
 }
 
 // commitChunk commits the first items, and returns the others.
@@ -145,44 +162,40 @@ func (b *resignBatch) commitChunk(tx *rib.Tx, items []resignItem) []resignItem {
 	b.fillChunk(items)
 	tx.FindSets(b.chunk, func(position int) *packed.SetHash { return &items[position].set })
 	tx.PrefetchResigns(r.source, b.chunk)
-	for position := range b.chunk {
-		b.commitItem(tx, &items[position], &b.chunk[position])
+	var position, validCount, segmentCount, convertedCount int
+	for position < len(b.chunk) && convertedCount < maxConvertedCount {
+		for range tx.ResignPacked(r.source, b.chunk[position:], &b.excluded) {
+			resign := &b.chunk[position]
+			validCount += resign.ValidCount
+			segmentCount += resign.ValidCount * len(resign.Hops)
+			if resign.Set == 0 {
+				b.requests = append(b.requests, packed.Request{Set: items[position].set, Members: resign.Members})
+			} else if !resign.Members.IsEmpty() {
+				convertedCount += resign.Members.Count()
+				b.convertToAnnouncements(&tx.ReadTx, &items[position], resign.Set, &resign.Members)
+			}
+			position++
+		}
 	}
 	tx.FinishResigns()
-	return items[len(b.chunk):]
+	r.pipeline.resignCount.Add(uint64(validCount))
+	r.pipeline.resignSegmentCount.Add(uint64(segmentCount))
+	return items[position:]
 }
 
-// fillChunk sets b.chunk, except for the sets, to as many of the first items as one transaction commits.
+// fillChunk sets b.chunk, except for the sets, to as many of the first items as one transaction commits. It needs that transaction.
 func (b *resignBatch) fillChunk(items []resignItem) {
 	b.chunk = b.chunk[:0]
-	for routeCount := 0; len(b.chunk) < len(items) && routeCount < maxChunkRouteCount; {
+	isReplacingKey := b.receiver.pipeline.isReplacingKey.Load()
+	for weight := 0; len(b.chunk) < len(items) && weight < maxChunkWeight; {
 		item := &items[len(b.chunk)]
+		path := &b.paths[item.path]
 		resign := pool.ExtendSlice(&b.chunk)
+		resign.IsVerified = item.isVerified && !path.hasFlaggedKey() && !isReplacingKey
 		resign.Members = item.members
-		resign.Hops = b.paths[item.path].Hops
+		resign.Hops = path.Hops
 		resign.Attestations = b.getAttestations(item)
-		resign.Excluded = &b.excluded
-		routeCount += itemRouteCount + item.members.Count()
-	}
-}
-
-func (b *resignBatch) commitItem(tx *rib.Tx, item *resignItem, resign *rib.PackedResign) {
-	r := b.receiver
-	set := resign.Set
-	path := &b.paths[item.path]
-	remaining := item.members
-	if set == 0 {
-		b.requests = append(b.requests, packed.Request{Set: item.set, Members: remaining})
-		return
-	}
-	if item.isVerified && !path.hasFlaggedKey() && !r.pipeline.isReplacingKey.Load() {
-		var validCount int
-		validCount, remaining = tx.ResignPacked(r.source, resign)
-		r.pipeline.resignCount.Add(uint64(validCount))
-		r.pipeline.resignSegmentCount.Add(uint64(validCount * len(path.Hops)))
-	}
-	if remaining != (packed.Bitmap{}) {
-		b.convertToAnnouncements(&tx.ReadTx, item, set, &remaining)
+		weight += itemWeight + item.members.Count()
 	}
 }
 

@@ -98,10 +98,12 @@ type verifier struct {
 	bgpsec.Digester
 	entries []*entry
 	// items and keys have one element for each input of the Digester.
-	items    []p256.VerifyItem
-	keys     []*Key
+	items []p256.VerifyItem
+	keys  []*Key
+	// checks holds, for each hop, the position of its item, or noPosition if it has failed without one.
+	checks   []int32
 	distinct distinctChecks
-	leaves   leafChecks
+	leafChecks
 }
 
 var verifierPool pool.Pool[verifier]
@@ -111,10 +113,12 @@ func newVerifier() *verifier {
 	v.entries = v.entries[:0]
 	v.items = v.items[:0]
 	v.keys = v.keys[:0]
+	v.checks = v.checks[:0]
 	return v
 }
 
 func (v *verifier) addCheck(key *Key, signature *p256.Signature) *p256.VerifyItem {
+	v.checks = append(v.checks, int32(len(v.items)))
 	item := pool.ExtendSlice(&v.items)
 	item.Signature = *signature
 	item.Hint = p256.Hint{}
@@ -125,24 +129,24 @@ func (v *verifier) addCheck(key *Key, signature *p256.Signature) *p256.VerifyIte
 // addAttestations adds one check for each attestation of the most recent hops of a path whose keys are all known.
 // It returns the position of the first.
 func (v *verifier) addAttestations(path *receivedPath, set *packed.SetHash, attestations []packed.Attestation, ownASN uint32) int32 {
-	first := int32(len(v.items))
+	first := int32(len(v.checks))
 	for hop := range attestations {
 		attestation := &attestations[hop]
 		targetASN := packed.GetTargetASN(path.Hops, hop, ownASN)
-		attestation.AddDigestInput(&v.Digester, set, path.Hops[hop:], targetASN)
 		if attestation.Tree != nil {
-			v.leaves.addLeaf(len(v.items), attestation, targetASN)
+			v.addLeaf(path.keys[hop], attestation, set, path.Hops[hop:], targetASN)
+		} else {
+			attestation.AddDigestInput(&v.Digester, set, path.Hops[hop:], targetASN)
+			v.addCheck(path.keys[hop], &attestation.Signature)
 		}
-		v.addCheck(path.keys[hop], attestation.GetSignature())
 	}
 	return first
 }
 
 // runChecks sets Valid in each item. aggregateFailed is as for p256.VerifyBatch.
 func (v *verifier) runChecks(pipeline *Pipeline) (aggregateFailed bool) {
-	digests := v.ComputeDigests()
-	v.leaves.resolveLeaves(digests, v.items)
-	for index, digest := range digests {
+	v.finishLeaves()
+	for index, digest := range v.ComputeDigests() {
 		item := &v.items[index]
 		item.Digest = digest
 		item.Key = v.keys[index].findPublicKey(item)
@@ -160,7 +164,7 @@ func (v *verifier) runChecks(pipeline *Pipeline) (aggregateFailed bool) {
 // haveAllPassed returns the result of count checks from first on.
 func (v *verifier) haveAllPassed(first int32, count int) bool {
 	for index := range count {
-		if !v.items[int(first)+index].Valid {
+		if item := v.checks[int(first)+index]; item == noPosition || !v.items[item].Valid {
 			return false
 		}
 	}
@@ -193,7 +197,7 @@ func (b *batch) verify(isDeferred bool) {
 			entry.state = model.RouteValid
 		}
 		for hop := 0; entry.item == noPosition && hop < int(entry.unverifiedCount); hop++ {
-			b.hints[int(entry.hintOffset)+hop] = v.items[int(entry.firstCheck)+hop].Hint
+			b.hints[int(entry.hintOffset)+hop] = v.items[v.checks[int(entry.firstCheck)+hop]].Hint
 		}
 	}
 	for position := range b.items {
@@ -218,7 +222,7 @@ func (v *verifier) addEntry(b *batch, entry *entry) {
 		entry.hintOffset = int32(len(b.hints))
 		b.hints = append(b.hints, make([]p256.Hint, entry.unverifiedCount)...)
 	}
-	entry.firstCheck = int32(len(v.items))
+	entry.firstCheck = int32(len(v.checks))
 	v.AddInputs(path, int(entry.unverifiedCount), ownASN, entry.prefix)
 	for hop, key := range keys[:entry.unverifiedCount] {
 		v.addCheck(key, &path.Signatures[hop]).Hint = b.hints[int(entry.hintOffset)+hop]

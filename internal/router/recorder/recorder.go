@@ -4,6 +4,7 @@ package recorder
 import (
 	"cmp"
 	"log/slog"
+	"math/bits"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
@@ -16,15 +17,17 @@ const maxSpareSize = 256 << 10
 
 // Recorder writes a router's transition log. The zero value records nothing.
 type Recorder struct {
-	// The table's lock guards builder, resignCount and resignSource.
+	// The table's lock guards all fields but writer.
 	builder
+	// sampled holds each index that has had a route to a sampled prefix. It may since have been given to another prefix.
+	sampled rib.Set
 	// resignCount counts the re-signs of unsampled prefixes by resignSource since the last KindResigns record.
 	resignCount  int
 	resignSource *rib.Source
 	writer       *logWriter
 }
 
-// Open prepares recording at the end of the log at path. The caller then makes r the table's observer.
+// Open prepares recording at the end of the log at path. The caller then makes r the observer of an empty table.
 // A write error ends the recording, but not the routing, and is passed to onFailure.
 func (r *Recorder) Open(path string, sampleOneIn uint32, logger *slog.Logger, onFailure func(error)) error {
 	file, err := transition.OpenLog(path)
@@ -110,6 +113,7 @@ func (r *Recorder) recordChange(tx *rib.Tx, prefix bgp.Prefix, change rib.Change
 	isSampled := r.isSampled(prefix)
 	switch {
 	case isSampled:
+		r.sampled.Add(change.Index)
 	case change.SignaturesOnly && change.Current.State == change.Previous.State && change.Current.State.IsUsable():
 		r.setTime(tx.Now())
 		r.resignCount++
@@ -127,14 +131,15 @@ func (r *Recorder) recordChange(tx *rib.Tx, prefix bgp.Prefix, change rib.Change
 }
 
 // OnPackedResign implements rib.Observer. It records the sampled routes, and counts the others.
-func (r *Recorder) OnPackedResign(tx *rib.Tx, source *rib.Source, indexes []rib.Index) {
+func (r *Recorder) OnPackedResign(tx *rib.Tx, source *rib.Source, words []rib.Word) {
 	r.setTime(tx.Now())
-	r.resignCount += len(indexes)
 	r.resignSource = source
-	for _, index := range indexes {
-		if r.isSampled(tx.GetPrefix(index)) {
+	for _, word := range words {
+		sampled := word.Mask & r.sampled.GetWord(word.Index)
+		r.resignCount += bits.OnesCount64(word.Mask &^ sampled)
+		for ; sampled != 0; sampled &= sampled - 1 {
+			index := rib.GetFirstIndex(word.Index, sampled)
 			route := tx.GetLatest(source, index)
-			r.resignCount--
 			r.OnRouteChange(tx, rib.Change{
 				Source: source, Index: index, Previous: route, Current: route, SignaturesOnly: true, WasUsable: true, Usable: true,
 			})

@@ -20,9 +20,9 @@ type Change struct {
 type Observer interface {
 	// OnRouteChange directly precedes the OnBestChange that the change causes.
 	OnRouteChange(tx *Tx, change Change)
-	// OnPackedResign stands for one OnRouteChange for each of source's valid routes to indexes, which were and stay
-	// valid and changed only in signatures. It must not keep indexes.
-	OnPackedResign(tx *Tx, source *Source, indexes []Index)
+	// OnPackedResign stands for one OnRouteChange for each of source's valid routes in words, which were and stay
+	// valid and changed only in signatures. It must not keep words.
+	OnPackedResign(tx *Tx, source *Source, words []Word)
 	// OnBestChange is not called for a re-sign.
 	OnBestChange(tx *Tx, index Index, previousState model.RouteState)
 	// OnKeyUsageChange means that the first usable route with the key came, or that the last went.

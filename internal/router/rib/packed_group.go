@@ -25,8 +25,6 @@ type packedGroup struct {
 	// changedHopCount is the number of most recent hops that include all whose key the last re-sign changed.
 	changedHopCount uint8
 	reason          policy.Reason
-	// resignSlot is scratch memory of ResignPacked.
-	resignSlot uint8
 }
 
 const (
@@ -56,7 +54,6 @@ func (t *Tx) allocateGroup(fixed packedGroup, attestations []uint32, extraWords 
 	group := t.getGroup(id)
 	*group = fixed
 	group.hopCount = uint8(len(attestations))
-	group.resignSlot = 0
 	copy(group.getAttestations(), attestations)
 	t.attestations.addReferences(attestations)
 	t.getRecord(fixed.path).referenceCount++
@@ -124,6 +121,9 @@ func (t *ReadTx) ShareAttestations(left, right GroupID, hopCount int) bool {
 // GetGroupSet returns the set of a group.
 func (t *ReadTx) GetGroupSet(id GroupID) SetID { return t.getGroup(id).set }
 
+// GetGroupChangedHopCount is GetChangedHopCount for the routes of a group.
+func (t *ReadTx) GetGroupChangedHopCount(id GroupID) int { return int(t.getGroup(id).changedHopCount) }
+
 // AppendAttestations appends those of a group's hopCount most recent hops, or of all if it has fewer.
 func (t *ReadTx) AppendAttestations(dst []packed.Attestation, id GroupID, hopCount int) []packed.Attestation {
 	offsets := t.getGroup(id).getAttestations()
@@ -133,12 +133,11 @@ func (t *ReadTx) AppendAttestations(dst []packed.Attestation, id GroupID, hopCou
 	return dst
 }
 
-// prefetchCandidates loads the prefixes and candidates of indexes. The loads of each pass are independent, so their
-// cache misses overlap.
+// prefetchCandidates loads the candidates of indexes. The loads of each pass are independent, so their cache misses overlap.
 func (t *ReadTx) prefetchCandidates(indexes []Index) {
 	var sum uint64
 	for _, index := range indexes {
-		sum += uint64(t.entries.items[index].flags) + t.prefixes.keys.items[index]
+		sum += uint64(t.entries.items[index].flags)
 	}
 	for _, index := range indexes {
 		if entry := t.entries.items[index]; entry.flags&flagList != 0 {

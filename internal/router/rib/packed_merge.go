@@ -50,6 +50,25 @@ func (t *Tx) MergeIntoGroup(source *Source, id GroupID, attested *packed.Bitmap)
 	return visitedCount
 }
 
+// findOnlyPackedRoute returns source's route to a prefix and its number among the candidates, if source has one
+// only, which is packed at position and not retained.
+func (t *ReadTx) findOnlyPackedRoute(source *Source, index Index, position uint8) (found candidate, foundNumber uint16) {
+	for number, stored := range t.getCandidates(index) {
+		if stored.source != source.number {
+			continue
+		}
+		if found.isPresent() {
+			return candidate{}, 0
+		}
+		found = stored
+		foundNumber = uint16(number)
+	}
+	if found.flags&(flagPacked|flagGeneration) != flagPacked|source.generation || found.getPosition() != position {
+		return candidate{}, 0
+	}
+	return found, foundNumber
+}
+
 func (t *ReadTx) haveSameSetAndPath(left, right *packedGroup) bool {
 	return left.set == right.set && left.reason == right.reason && t.isSamePath(left.path, right.path)
 }

@@ -10,9 +10,7 @@ const cacheLineWords = 64 / wordSize
 
 // resignPrefetcher is scratch memory of FindSets and PrefetchResigns.
 type resignPrefetcher struct {
-	indexes []Index
-	// ends holds, for each re-sign, the end of its part of indexes or groups.
-	ends            []int
+	indexes         []Index
 	groups, offsets []uint32
 }
 
@@ -79,29 +77,10 @@ func (x *offsetIndex) guessOffsets(hashes []uint32) {
 	}
 }
 
-// PrefetchResigns speeds up the calls of ResignPacked for resigns, in which Set may be 0. A route is six dependent
-// loads away from its re-sign. Each step is taken for all re-signs at once, because one has too few misses to overlap.
+// PrefetchResigns speeds up the calls of ResignPacked for resigns. Their old attestations are five dependent loads away, which
+// it follows through the first member of each. Each step is taken for all re-signs at once, so that the cache misses overlap.
 func (t *Tx) PrefetchResigns(source *Source, resigns []PackedResign) {
 	p := &t.resigner.prefetcher
-	p.collectIndexes(&t.ReadTx, resigns)
-	t.prefetchCandidates(p.indexes)
-	p.collectGroups(&t.ReadTx, source)
-	t.groups.prefetchWords(p.groups)
-	p.offsets = p.offsets[:0]
-	start := 0
-	for number, end := range p.ends {
-		for _, group := range p.groups[start:end] {
-			offsets := t.getGroup(GroupID(group)).getAttestations()
-			for hop := range min(len(offsets), len(resigns[number].Attestations)) {
-				p.offsets = append(p.offsets, offsets[hop])
-			}
-		}
-		start = end
-	}
-	t.attestations.words.prefetchWords(p.offsets)
-}
-
-func (p *resignPrefetcher) collectIndexes(t *ReadTx, resigns []PackedResign) {
 	p.offsets = p.offsets[:0]
 	for number := range resigns {
 		if set := resigns[number].Set; set != 0 && (number == 0 || set != resigns[number-1].Set) {
@@ -111,36 +90,29 @@ func (p *resignPrefetcher) collectIndexes(t *ReadTx, resigns []PackedResign) {
 		}
 	}
 	t.sets.words.prefetchWords(p.offsets)
-	collected := p.indexes[:0]
-	p.ends = p.ends[:0]
+	p.indexes = p.indexes[:0]
 	for number := range resigns {
 		if resign := &resigns[number]; resign.Set != 0 {
 			indexes := t.getSet(resign.Set).getIndexes()
-			for position := range resign.Members.Positions(len(indexes)) {
-				if index := indexes[position]; index < t.prefixes.limit {
-					collected = append(collected, index)
-				}
+			if position := resign.Members.FindFirst(); position < len(indexes) && indexes[position] < t.prefixes.limit {
+				p.indexes = append(p.indexes, indexes[position])
 			}
 		}
-		p.ends = append(p.ends, len(collected))
 	}
-	p.indexes = collected
-}
-
-func (p *resignPrefetcher) collectGroups(t *ReadTx, source *Source) {
+	t.prefetchCandidates(p.indexes)
 	p.groups = p.groups[:0]
-	start := 0
-	var previous uint32
-	for number, end := range p.ends {
-		for _, index := range p.indexes[start:end] {
-			for _, stored := range t.getCandidates(index) {
-				if stored.reference != previous && stored.source == source.number && stored.isPacked() {
-					p.groups = append(p.groups, stored.reference)
-					previous = stored.reference
-				}
+	for _, index := range p.indexes {
+		for _, stored := range t.getCandidates(index) {
+			if stored.source == source.number && stored.isPacked() {
+				p.groups = append(p.groups, stored.reference)
 			}
 		}
-		start = end
-		p.ends[number] = len(p.groups)
 	}
+	t.groups.prefetchWords(p.groups)
+	p.offsets = p.offsets[:0]
+	for _, group := range p.groups {
+		offsets := t.getGroup(GroupID(group)).getAttestations()
+		p.offsets = append(p.offsets, offsets[:min(len(offsets), len(resigns[0].Attestations))]...)
+	}
+	t.attestations.words.prefetchWords(p.offsets)
 }

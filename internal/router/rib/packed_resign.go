@@ -5,31 +5,24 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"pathseal.example/pathseal/internal/base/pool"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/model"
 )
 
-// PackedResign is a re-sign of packed routes whose keys are all in the view and whose signatures are verified.
+// PackedResign is a re-sign of packed routes.
 type PackedResign struct {
-	Set     SetID
-	Members packed.Bitmap
+	// Set is 0 if the table lacks the set.
+	Set SetID
+	// IsVerified means that all keys of the path are in the view, and that the attestations are correct.
+	IsVerified bool
+	// ResignPacked removes the members that it re-signs, and sets ValidCount to the number of valid routes among them.
+	Members    packed.Bitmap
+	ValidCount int
 	// Hops is the whole path, and Attestations are those of its most recent hops.
 	Hops         []bgpsec.Hop
 	Attestations []packed.Attestation
-	// Excluded holds prefixes that must not change.
-	Excluded *Set
-}
-
-// groupMove holds the routes of one group to which a re-sign applies if it applies to the group.
-type groupMove struct {
-	// to has the new attestations. It is from if the group changes in place, and 0 if the re-sign does not apply.
-	from, to   GroupID
-	state      model.RouteState
-	routeCount uint32
-	paths      *pathMove
-	// hasNewKeys is false if peers need not be sent the new attestations, because the old ones remain valid.
-	hasNewKeys bool
 }
 
 // pathMoveKey is what routes must share for their keys to be counted together.
@@ -40,86 +33,91 @@ type pathMoveKey struct {
 	hops *bgpsec.Hop
 }
 
-// pathMove sums the moves of the routes with one pathMoveKey. It holds a reference to each of its paths.
+// pathMove sums the moves of routes with one pathMoveKey. It holds a reference to each of its paths.
 type pathMove struct {
 	pathMoveKey
 	// to is 0 if from differs from the hops in more than SKIs.
 	to           PathID
 	rekeyedCount uint8
 	routeCount   int32
-	lastIndex    Index
-	scope        Scope
-}
-
-// movedRoute is a route of a groupMove.
-type movedRoute struct {
+	// scope covers the routes, and index is one of its prefixes.
 	index Index
-	// slot is a position in resigner.moves, and number one among the prefix's candidates.
-	number         uint16
-	position, slot uint8
-	isSelected     bool
+	scope Scope
 }
 
 // resigner is the state of the calls of ResignPacked in one transaction.
 type resigner struct {
-	source     *Source
-	pathMoves  map[pathMoveKey]*pathMove
-	lastPaths  *pathMove
-	prefetcher resignPrefetcher
+	source    *Source
+	pathMoves []pathMove
+	// recentPathMoves holds, by a hash of the path, a position in pathMoves. A collision only repeats a pathMove.
+	recentPathMoves [512]uint16
+	prefetcher      resignPrefetcher
 
-	// The remaining fields belong to one call.
-	*PackedResign
+	// These belong to one call. words and scope cover scan.Members.
+	scan              SetScan
+	words, otherWords []Word
+	scope             Scope
+	// resigned holds the valid routes that have new attestations, and rekeyed those that also have new keys. Peers need not be
+	// sent the others, because an attestation covers no other.
+	resigned, rekeyed packed.Bitmap
+
+	// These belong to one re-sign. largest is the result with the most routes so far, which is the likeliest to equal later ones.
 	attestations []uint32
-	routes       [packed.MaxSetSize]movedRoute
-	// moves is indexed by packedGroup.resignSlot.
-	moves []groupMove
-	// largest is the result with the most routes so far, which is the likeliest to equal later ones.
-	largest GroupID
-	indexes []Index
+	largest      GroupID
 }
 
-// ResignPacked applies a re-sign to those of its routes that keep their state: the valid ones that it attests, and
-// those that the import policy rejected. It runs no selection, and updates key counts once per path.
-// It returns the number of valid routes, and the members to which it did nothing.
+// ResignPacked takes the first count re-signs, which have one set and no common member. It applies each verified one to those of
+// its routes that are not in excluded and keep their state: the valid ones that it attests, and those that the import policy
+// rejected. It runs no selection, and updates key counts once per path.
 // After the last call, and before any other change, the caller must call FinishResigns. Until then, no Hops may change.
-func (t *Tx) ResignPacked(source *Source, resign *PackedResign) (validCount int, remaining packed.Bitmap) {
-	if t.groups.isFull() || t.attestations.words.isFull() || t.isPathStoreFull() {
-		return 0, resign.Members
+func (t *Tx) ResignPacked(source *Source, resigns []PackedResign, excluded *Set) (count int) {
+	set := resigns[0].Set
+	var members packed.Bitmap
+	for ; count < len(resigns) && resigns[count].Set == set && !members.Overlaps(&resigns[count].Members); count++ {
+		members.Merge(&resigns[count].Members)
+		resigns[count].ValidCount = 0
+	}
+	if set == 0 || t.groups.isFull() || t.attestations.words.isFull() || t.isPathStoreFull() {
+		return count
 	}
 	r := &t.resigner
-	r.PackedResign, r.source = resign, source
-	r.attestations = r.attestations[:0]
-	r.moves = r.moves[:0]
-	r.largest = 0
-	for index := range resign.Attestations {
-		r.attestations = append(r.attestations, t.attestations.add(&resign.Attestations[index]))
+	r.source = source
+	t.scanSourceRoutes(&r.scan, set, &members, source)
+	r.words = t.AppendMemberWords(r.words[:0], set, &r.scan.Members)
+	if excluded.Len() > 0 && slices.ContainsFunc(r.words, func(word Word) bool { return word.Mask&excluded.GetWord(word.Index) != 0 }) {
+		members.Subtract(new(t.FindMembersIn(set, &r.scan.Members, excluded)))
+		t.scanSourceRoutes(&r.scan, set, &members, source)
+		r.words = t.AppendMemberWords(r.words[:0], set, &r.scan.Members)
 	}
-	routes, remaining := t.collectRoutes()
-	for slot := range r.moves {
-		t.moveGroup(&r.moves[slot])
+	r.scope = Scope{}
+	for _, word := range r.words {
+		r.scope.add(Index(64 * word.Index))
 	}
-	t.moveRoutes(routes, &remaining)
-	t.attestations.releaseAll(r.attestations)
-	if t.observer != nil && len(r.indexes) > 0 {
-		t.observer.OnPackedResign(t, source, r.indexes)
+	r.resigned, r.rekeyed = packed.Bitmap{}, packed.Bitmap{}
+	for position := range resigns[:count] {
+		if resign := &resigns[position]; resign.IsVerified {
+			t.applyResign(resign)
+		}
 	}
-	return len(r.indexes), remaining
+	t.publishResigns(set)
+	return count
 }
 
 // FinishResigns updates the key counts after calls of ResignPacked for one source.
 func (t *Tx) FinishResigns() {
 	r := &t.resigner
 	// All additions come first, so that the counts of a key that stays in use do not touch zero.
-	for _, move := range r.pathMoves {
-		if move.routeCount > 0 {
-			t.countKeys(move.lastIndex, move.to, move.state, move.routeCount)
+	for position := range r.pathMoves {
+		if move := &r.pathMoves[position]; move.routeCount > 0 {
+			t.countKeys(move.index, move.to, move.state, move.routeCount)
 			t.extendKeyScopes(move.to, &move.scope)
 			t.hasChangedRoutes, t.hasResigned = true, true
 		}
 	}
-	for _, move := range r.pathMoves {
+	for position := range r.pathMoves {
+		move := &r.pathMoves[position]
 		if move.routeCount > 0 {
-			t.countKeys(move.lastIndex, move.from, move.state, -move.routeCount)
+			t.countKeys(move.index, move.from, move.state, -move.routeCount)
 		}
 		if move.to != 0 {
 			t.ReleasePath(move.to)
@@ -127,120 +125,103 @@ func (t *Tx) FinishResigns() {
 		t.ReleasePath(move.from)
 	}
 	clear(r.pathMoves)
-	r.PackedResign = nil
+	r.pathMoves = r.pathMoves[:0]
 	r.source = nil
-	r.lastPaths = nil
 }
 
-// collectRoutes sorts the named routes into moves, and returns them and the other members.
-func (t *Tx) collectRoutes() (routes []movedRoute, remaining packed.Bitmap) {
+// applyResign moves the scanned routes that a re-sign names. An earlier re-sign of the same call can have freed a scanned group,
+// but only by taking all of its members.
+func (t *Tx) applyResign(resign *PackedResign) {
 	r := &t.resigner
-	indexes := t.getSet(r.Set).getIndexes()
-	attested := packed.FindAttested(r.Attestations, len(indexes))
-	routes = r.routes[:0]
-	for position := range r.Members.Positions(len(indexes)) {
-		// Field stores avoid a stack temporary, whose copy stalls store forwarding.
-		route := &r.routes[len(routes)]
-		route.position = position
-		route.index = indexes[position]
-		var stored candidate
-		if index := route.index; index < t.prefixes.limit && !r.Excluded.Contains(index) {
-			stored, route.number = t.findOnlyPackedRoute(r.source, index, position)
-		}
-		if !stored.isPresent() {
-			remaining.Add(position)
-			continue
-		}
-		group := t.getGroup(GroupID(stored.reference))
-		state := stored.getState()
-		if group.reason == 0 && (state != model.RouteValid || !attested.Contains(route.position)) {
-			remaining.Add(position)
-			continue
-		}
-		if slot := int(group.resignSlot); slot >= len(r.moves) || r.moves[slot].from != GroupID(stored.reference) {
-			group.resignSlot = uint8(len(r.moves)) // There is at most one move for each member.
-			r.moves = append(r.moves, groupMove{})
-			r.moves[group.resignSlot].from = GroupID(stored.reference)
-			r.moves[group.resignSlot].state = state
-		}
-		r.moves[group.resignSlot].routeCount++
-		route.slot = group.resignSlot
-		route.isSelected = stored.isSelected()
-		routes = routes[:len(routes)+1]
+	r.attestations = r.attestations[:0]
+	r.largest = 0
+	for index := range resign.Attestations {
+		r.attestations = append(r.attestations, t.attestations.add(&resign.Attestations[index]))
 	}
-	return routes, remaining
+	staysValid := packed.FindAttested(resign.Attestations, int(t.getSet(resign.Set).size))
+	staysValid.Intersect(&r.scan.valid)
+	for slot := range r.scan.Groups {
+		scanned := &r.scan.Groups[slot]
+		if !scanned.Members.Overlaps(&resign.Members) {
+			continue
+		}
+		moved, state := scanned.Members, scanned.state
+		moved.Intersect(&resign.Members)
+		if t.getGroup(scanned.ID).reason == 0 {
+			moved.Intersect(&staysValid)
+			state = model.RouteValid
+		}
+		if !moved.IsEmpty() {
+			t.moveRoutes(resign, scanned.ID, state, &moved)
+		}
+	}
+	t.attestations.releaseAll(r.attestations)
 }
 
-// findOnlyPackedRoute returns source's route to a prefix and its number among the candidates, if source has one
-// only, which is packed at position and not retained.
-func (t *ReadTx) findOnlyPackedRoute(source *Source, index Index, position uint8) (found candidate, foundNumber uint16) {
-	for number, stored := range t.getCandidates(index) {
-		if stored.source != source.number {
-			continue
-		}
-		if found.isPresent() {
-			return candidate{}, 0
-		}
-		found = stored
-		foundNumber = uint16(number)
-	}
-	if found.flags&(flagPacked|flagGeneration) != flagPacked|source.generation || found.getPosition() != position {
-		return candidate{}, 0
-	}
-	return found, foundNumber
-}
-
-func (t *Tx) findPathMove(path PathID, state model.RouteState) *pathMove {
+func (t *Tx) findPathMove(path PathID, state model.RouteState, hops []bgpsec.Hop) *pathMove {
 	r := &t.resigner
-	key := pathMoveKey{path, state, &r.Hops[0]}
-	if r.lastPaths == nil || r.lastPaths.pathMoveKey != key {
-		r.lastPaths = r.pathMoves[key]
+	key := pathMoveKey{path, state, &hops[0]}
+	recent := &r.recentPathMoves[uint32(path)*0x9e3779b1>>23]
+	if int(*recent) < len(r.pathMoves) && r.pathMoves[*recent].pathMoveKey == key {
+		return &r.pathMoves[*recent]
 	}
-	if r.lastPaths != nil {
-		return r.lastPaths
-	}
-	r.lastPaths = &pathMove{pathMoveKey: key}
+	*recent = uint16(len(r.pathMoves))
+	added := pool.ExtendSlice(&r.pathMoves)
+	added.pathMoveKey = key
 	t.getRecord(path).referenceCount++
-	if count := t.CountRekeyedHops(path, r.Hops); count >= 0 {
-		r.lastPaths.to = t.rekeyPath(r.source, path, r.Hops[:count])
-		r.lastPaths.rekeyedCount = uint8(count)
+	if count := t.CountRekeyedHops(path, hops); count >= 0 {
+		added.to = t.rekeyPath(r.source, path, hops[:count])
+		added.rekeyedCount = uint8(count)
 	}
-	if r.pathMoves == nil {
-		r.pathMoves = map[pathMoveKey]*pathMove{}
-	}
-	r.pathMoves[key] = r.lastPaths
-	return r.lastPaths
+	return added
 }
 
-// moveGroup gives the routes of a move the new attestations: by merging them into an equal group, by changing their
-// group if they are all of its routes, or else in a new group.
-func (t *Tx) moveGroup(move *groupMove) {
+// moveRoutes applies a re-sign to members of one group, unless their path differs in more than the keys of the changed hops.
+func (t *Tx) moveRoutes(resign *PackedResign, from GroupID, state model.RouteState, members *packed.Bitmap) {
 	r := &t.resigner
-	group := t.getGroup(move.from)
-	if group.set != r.Set {
+	paths := t.findPathMove(t.getGroup(from).path, state, resign.Hops)
+	if paths.to == 0 || int(paths.rekeyedCount) > len(resign.Attestations) {
 		return
 	}
-	paths := t.findPathMove(group.path, move.state)
+	routeCount := members.Count()
+	paths.routeCount += int32(routeCount)
+	paths.index = Index(64 * r.words[0].Index)
+	paths.scope.Merge(r.scope)
+	if to := t.replaceAttestations(from, paths, uint32(routeCount)); to != from {
+		indexes := t.getSet(resign.Set).getIndexes()
+		for position := range members.Positions(len(indexes)) {
+			candidates := t.getCandidates(indexes[position])
+			candidates[slices.IndexFunc(candidates, func(stored candidate) bool { return stored.source == r.source.number })].reference = uint32(to)
+		}
+	}
+	resign.Members.Subtract(members)
+	if state == model.RouteValid {
+		resign.ValidCount += routeCount
+		r.resigned.Merge(members)
+		if paths.rekeyedCount > 0 {
+			r.rekeyed.Merge(members)
+		}
+	}
+}
+
+// replaceAttestations returns the group with the new attestations for routeCount routes of a group: an equal group that exists,
+// the same one if they are all of its routes, or else a new one.
+func (t *Tx) replaceAttestations(from GroupID, paths *pathMove, routeCount uint32) (to GroupID) {
+	r := &t.resigner
+	group := t.getGroup(from)
 	changedCount := len(r.attestations)
-	if paths.to == 0 || int(paths.rekeyedCount) > changedCount {
-		return
-	}
-	paths.routeCount += int32(move.routeCount)
-	move.paths = paths
-	move.hasNewKeys = paths.rekeyedCount > 0
 	changedHopCount := cmp.Or(paths.rekeyedCount, group.changedHopCount)
 	unchanged := group.getAttestations()[changedCount:]
 	if r.largest != 0 {
 		largest := t.getGroup(r.largest)
 		if largest.path == paths.to && largest.reason == group.reason && slices.Equal(largest.getAttestations()[changedCount:], unchanged) {
-			largest.referenceCount += move.routeCount
+			largest.referenceCount += routeCount
 			largest.changedHopCount = max(largest.changedHopCount, changedHopCount)
-			move.to = r.largest
-			t.releaseGroup(move.from, move.routeCount)
-			return
+			t.releaseGroup(from, routeCount)
+			return r.largest
 		}
 	}
-	if move.routeCount == group.referenceCount {
+	if routeCount == group.referenceCount {
 		t.attestations.addReferences(r.attestations)
 		t.attestations.releaseAll(group.getAttestations()[:changedCount])
 		copy(group.getAttestations(), r.attestations)
@@ -248,53 +229,45 @@ func (t *Tx) moveGroup(move *groupMove) {
 		t.ReleasePath(group.path)
 		group.path = paths.to
 		group.changedHopCount = changedHopCount
-		move.to = move.from
+		to = from
 	} else {
-		group.referenceCount -= move.routeCount
-		fixed := packedGroup{path: paths.to, set: r.Set, referenceCount: move.routeCount, changedHopCount: changedHopCount, reason: group.reason}
-		move.to = t.allocateGroup(fixed, append(append(make([]uint32, 0, bgpsec.MaxHops), r.attestations...), unchanged...), 0)
+		group.referenceCount -= routeCount
+		fixed := packedGroup{path: paths.to, set: group.set, referenceCount: routeCount, changedHopCount: changedHopCount, reason: group.reason}
+		to = t.allocateGroup(fixed, append(append(make([]uint32, 0, bgpsec.MaxHops), r.attestations...), unchanged...), 0)
 	}
-	if r.largest == 0 || t.getGroup(r.largest).referenceCount < move.routeCount {
-		r.largest = move.to
+	if r.largest == 0 || t.getGroup(r.largest).referenceCount < routeCount {
+		r.largest = to
+	}
+	return to
+}
+
+// publishResigns tells the observer and the subscribers of one call of ResignPacked.
+func (t *Tx) publishResigns(set SetID) {
+	r := &t.resigner
+	if t.observer != nil && !r.resigned.IsEmpty() {
+		t.observer.OnPackedResign(t, r.source, t.findResignedWords(set, &r.resigned))
+	}
+	selected := r.rekeyed
+	selected.Intersect(&r.scan.selected)
+	for _, word := range t.findResignedWords(set, &selected) {
+		t.bestChanges = append(t.bestChanges, BestChange{WordIndex: word.Index, Mask: word.Mask, Source: r.source, Kind: ChangeSignatures})
+	}
+	if t.reportsAlternatives {
+		r.rekeyed.Subtract(&selected)
+		for _, word := range t.findResignedWords(set, &r.rekeyed) {
+			t.bestChanges = append(t.bestChanges, BestChange{WordIndex: word.Index, Mask: word.Mask, Kind: ChangeAlternativeSignatures})
+		}
 	}
 }
 
-// moveRoutes makes the routes refer to their new groups, tells the subscribers, and lists the valid ones in indexes.
-func (t *Tx) moveRoutes(routes []movedRoute, remaining *packed.Bitmap) {
+// findResignedWords returns the prefixes of scanned members. The result is valid until the next call.
+func (t *Tx) findResignedWords(set SetID, members *packed.Bitmap) []Word {
 	r := &t.resigner
-	r.indexes = r.indexes[:0]
-	selected := BestChange{Source: r.source, Kind: ChangeSignatures}
-	for number := range routes {
-		route := &routes[number]
-		move := &r.moves[route.slot]
-		if move.to == 0 {
-			remaining.Add(route.position)
-			continue
-		}
-		if move.to != move.from {
-			t.getCandidates(route.index)[route.number].reference = uint32(move.to)
-		}
-		move.paths.scope.add(route.index)
-		move.paths.lastIndex = route.index
-		if move.state == model.RouteValid {
-			r.indexes = append(r.indexes, route.index)
-			if !route.isSelected && move.hasNewKeys {
-				t.publishAlternative(route.index, ChangeAlternativeSignatures)
-			}
-		}
-		if !route.isSelected || !move.hasNewKeys {
-			continue
-		}
-		if selected.Mask != 0 && selected.WordIndex != int(route.index/64) {
-			t.bestChanges = append(t.bestChanges, selected)
-			selected.Mask = 0
-		}
-		selected.WordIndex = int(route.index / 64)
-		selected.Mask |= 1 << (route.index % 64)
+	if *members == r.scan.Members {
+		return r.words
 	}
-	if selected.Mask != 0 {
-		t.bestChanges = append(t.bestChanges, selected)
-	}
+	r.otherWords = t.AppendMemberWords(r.otherWords[:0], set, members)
+	return r.otherWords
 }
 
 // CountRekeyedHops returns the number of most recent hops that include all in which the SKIs of a stored path and

@@ -89,37 +89,53 @@ func (m *packedModel) announceSet(sourceNumber, setNumber int) {
 	tx.ReleasePath(path)
 }
 
+// resignSet applies up to four re-signs of one set in one transaction. They often have no common member.
 func (m *packedModel) resignSet(t *testing.T, sourceNumber, setNumber int) {
 	set := makeModelSet(setNumber)
-	next := m.drawRoute(set)
-	members := m.drawMembers()
-	changedCount := 1 + m.random.IntN(modelHopCount)
-	next.attestations[0].Members[0] &^= 1 << m.random.IntN(modelSetSize)
 	setID := m.tx.FindSet(&set.Hash)
 	if setID == 0 {
 		return
 	}
-	var expectedRemaining packed.Bitmap
-	expectedValidCount := 0
-	for position := range members.Positions(modelSetSize) {
-		route := &m.routes[sourceNumber][setNumber*modelSetSize/2+int(position)]
-		keepsState := route.state == model.RouteFiltered || route.state == model.RouteValid && next.attestations[0].Members.Contains(position)
-		if !keepsState || route.set != set.Hash || !slices.Equal(route.hops[changedCount:], next.hops[changedCount:]) {
-			expectedRemaining.Add(position)
+	var resigns, expected []PackedResign
+	var named packed.Bitmap
+	for range 1 + m.random.IntN(4) {
+		next := m.drawRoute(set)
+		next.attestations[0].Members[0] &^= 1 << m.random.IntN(modelSetSize)
+		resign := PackedResign{
+			Set: setID, IsVerified: m.random.IntN(8) > 0, Members: m.drawMembers(),
+			Hops: next.hops[:], Attestations: next.attestations[:1+m.random.IntN(modelHopCount)],
+		}
+		if m.random.IntN(4) > 0 {
+			resign.Members.Subtract(&named)
+		}
+		named.Merge(&resign.Members)
+		resigns = append(resigns, resign)
+		expected = append(expected, m.predictResign(resign, set, m.routes[sourceNumber][setNumber*modelSetSize/2:]))
+	}
+	for position := 0; position < len(resigns); {
+		position += m.tx.ResignPacked(m.sources[sourceNumber], resigns[position:], &Set{})
+	}
+	m.tx.FinishResigns()
+	require.Equal(t, expected, resigns)
+}
+
+// predictResign applies a re-sign to the routes of its set, and returns it as ResignPacked must leave it.
+func (*packedModel) predictResign(resign PackedResign, set *packed.Set, routes []packedModelRoute) PackedResign {
+	changedCount := len(resign.Attestations)
+	for position := range new(resign.Members).Positions(modelSetSize) {
+		route := &routes[position]
+		keepsState := route.state == model.RouteFiltered || route.state == model.RouteValid && resign.Attestations[0].Members.Contains(position)
+		if !resign.IsVerified || !keepsState || route.set != set.Hash || !slices.Equal(route.hops[changedCount:], resign.Hops[changedCount:]) {
 			continue
 		}
-		route.hops = next.hops
-		copy(route.attestations[:], next.attestations[:changedCount])
+		resign.Members.Remove(position)
+		copy(route.hops[:], resign.Hops)
+		copy(route.attestations[:], resign.Attestations)
 		if route.state == model.RouteValid {
-			expectedValidCount++
+			resign.ValidCount++
 		}
 	}
-	validCount, remaining := m.tx.ResignPacked(m.sources[sourceNumber], &PackedResign{
-		Set: setID, Members: members, Hops: next.hops[:], Attestations: next.attestations[:changedCount], Excluded: &Set{},
-	})
-	m.tx.FinishResigns()
-	require.Equal(t, expectedRemaining, remaining)
-	require.Equal(t, expectedValidCount, validCount)
+	return resign
 }
 
 func (m *packedModel) withdrawRoute(sourceNumber, number int) {

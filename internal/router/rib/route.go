@@ -136,12 +136,17 @@ func (t *ReadTx) getReason(stored candidate) policy.Reason {
 func (t *ReadTx) getCandidates(index Index) []candidate {
 	switch entry := &t.entries.items[index]; {
 	case entry.flags&flagList != 0:
-		return unsafe.Slice((*candidate)(unsafe.Pointer(&t.words.items[entry.reference])), entry.source)
+		return t.getList(entry)
 	case entry.flags != 0:
 		return unsafe.Slice(entry, 1)
 	default:
 		return nil
 	}
+}
+
+// getList is getCandidates for an entry with flagList.
+func (t *ReadTx) getList(entry *candidate) []candidate {
+	return unsafe.Slice((*candidate)(unsafe.Pointer(&t.words.items[entry.reference])), entry.source)
 }
 
 // resizeCandidates changes the length of a prefix's list, whose added elements the caller must set.

@@ -24,7 +24,7 @@ type countingObserver struct {
 }
 
 func (*countingObserver) OnRouteChange(*Tx, Change)                   {}
-func (*countingObserver) OnPackedResign(*Tx, *Source, []Index)        {}
+func (*countingObserver) OnPackedResign(*Tx, *Source, []Word)         {}
 func (*countingObserver) OnCommit() bool                              { return false }
 func (*countingObserver) Flush()                                      {}
 func (o *countingObserver) OnBestChange(*Tx, Index, model.RouteState) { o.bestChangeCount++ }
