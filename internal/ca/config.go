@@ -28,8 +28,8 @@ type Config struct {
 	TrustAnchor bool   `toml:"trust_anchor,omitempty"`
 	ASN         uint32 `toml:"asn,omitempty"`
 	// KeyFile and CertificateFile hold the CA's own RSA key and resource certificate, in PEM.
-	KeyFile         config.Path `toml:"key_file"`
-	CertificateFile config.Path `toml:"certificate_file"`
+	KeyFile         config.Path `toml:"key_file,omitempty"`
+	CertificateFile config.Path `toml:"certificate_file,omitempty"`
 	// Repository lists the API address (host:port) of each replica.
 	Repository []string `toml:"repository"`
 	// EventLogFile receives api.KeyEvent lines. The default is events.jsonl in the data directory.
@@ -111,7 +111,7 @@ func (c *Config) Validate() error {
 		}
 	}
 	for index := range c.ROAs {
-		if _, err := c.ROAs[index].buildPayload(c.ASN); err != nil {
+		if _, err := c.ROAs[index].BuildPayload(c.ASN); err != nil {
 			return fmt.Errorf("[[roa]] %d: %w", index+1, config.AtIndex(err, "roa", index))
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -65,7 +66,11 @@ func (h *Hosting) RunMember(ctx context.Context, role Role, credentials *identit
 	}
 	i.loadConfig = func() (*Config, error) { return h.Settings.loadMemberConfig(asn, i.ConfigPath) }
 	i.openDaemon = func(n *Node) (*daemon.Daemon, error) {
-		return h.Daemon.NewTenant(credentials, n.Settings.DataDirectory.String(), func(ctx context.Context, _ *daemon.Daemon) { serve(ctx, n) })
+		directory := n.Settings.DataDirectory.String()
+		if err := durable.CreateDirectory(directory, 0o700); err != nil {
+			return nil, err
+		}
+		return h.Daemon.NewTenant(credentials, directory, func(ctx context.Context, _ *daemon.Daemon) { serve(ctx, n) }), nil
 	}
 	return i.run(ctx)
 }

@@ -22,9 +22,14 @@ const (
 	alarmNotCertified  = "ca_not_certified"
 )
 
+// NewLeaseFile returns the file of a lease.Keeper.
+func NewLeaseFile(settings *Config, alarms *daemon.Alarms) *StateFile[lease.State] {
+	return NewStateFile[lease.State](settings, leaseFileName, alarms, alarmLeaseNotSaved)
+}
+
 // openLease creates the process's Keeper unless it has one, and serves the lease's status.
 func (n *Node) openLease() error {
-	n.leaseFile = NewStateFile[lease.State](n.Settings, leaseFileName, n.Daemon.Alarms, alarmLeaseNotSaved)
+	n.leaseFile = NewLeaseFile(n.Settings, n.Daemon.Alarms)
 	if n.Lease == nil {
 		state, err := n.leaseFile.LoadState()
 		if err != nil {
@@ -53,11 +58,16 @@ func (n *Node) describeHolder() string {
 }
 
 func (n *Node) handleTakeover(request *http.Request) (api.LeaseStatus, error) {
-	n.Daemon.Logger.Info("lease takeover requested", "actor", httpapi.GetCaller(request).String())
+	return TakeOverLease(request, n.Lease, n.Daemon)
+}
+
+// TakeOverLease answers an operator's request to make process the holder.
+func TakeOverLease(request *http.Request, keeper *lease.Keeper, process *daemon.Daemon) (api.LeaseStatus, error) {
+	process.Logger.Info("lease takeover requested", "actor", httpapi.GetCaller(request).String())
 	ctx, cancel := context.WithTimeout(request.Context(), AcknowledgementTimeout)
 	defer cancel()
-	n.Lease.TakeOver(ctx)
-	status := n.Lease.GetStatus()
+	keeper.TakeOver(ctx)
+	status := keeper.GetStatus()
 	if status.State != api.LeaseActive || status.Error != "" {
 		return status, httpapi.Errorf(http.StatusServiceUnavailable, "the repository has not confirmed the lease: %s", status.Error)
 	}

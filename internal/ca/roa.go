@@ -26,8 +26,8 @@ type ROAConfig struct {
 	ASN *uint32 `toml:"asn,omitempty"`
 }
 
-// buildPayload checks the settings and applies their defaults.
-func (r ROAConfig) buildPayload(defaultASN uint32) (publisher.Payload, error) {
+// BuildPayload checks the settings and applies their defaults.
+func (r ROAConfig) BuildPayload(defaultASN uint32) (publisher.Payload, error) {
 	if !r.Prefix.IsValid() || r.Prefix != r.Prefix.Masked() {
 		return publisher.Payload{}, fmt.Errorf("prefix %s is missing or has host bits set", r.Prefix)
 	}
@@ -44,7 +44,7 @@ func (r ROAConfig) buildPayload(defaultASN uint32) (publisher.Payload, error) {
 func (f *loadedFiles) loadPayloads() (err error) {
 	var payloads []publisher.Payload
 	if f.ROAFile != "" {
-		payloads, err = readROAFile(f.ROAFile.String(), f.ASN)
+		payloads, err = ReadROAFile(f.ROAFile.String(), f.ASN)
 	}
 	if errors.Is(err, config.ErrBlankList) {
 		f.blankROAFileError = err
@@ -52,7 +52,7 @@ func (f *loadedFiles) loadPayloads() (err error) {
 		return err
 	}
 	for _, table := range f.ROAs {
-		payload, err := table.buildPayload(f.ASN)
+		payload, err := table.BuildPayload(f.ASN)
 		if err != nil {
 			return err
 		}
@@ -78,7 +78,8 @@ func (f *loadedFiles) checkROAs() error {
 	return nil
 }
 
-func readROAFile(path string, defaultASN uint32) (payloads []publisher.Payload, err error) {
+// ReadROAFile returns the payloads of a file in the format of roa_file.
+func ReadROAFile(path string, defaultASN uint32) (payloads []publisher.Payload, err error) {
 	err = config.ScanFields(path, func(fields []string) error {
 		if len(payloads) == maxROAFileLineCount {
 			return fmt.Errorf("more than %d payloads", maxROAFileLineCount)
@@ -108,5 +109,5 @@ func parseROAFields(fields []string, asn uint32) (publisher.Payload, error) {
 	if numbers[0] < uint64(prefix.Bits()) {
 		return publisher.Payload{}, fmt.Errorf("MAX_LENGTH %d is below the length of %s", numbers[0], prefix)
 	}
-	return ROAConfig{Prefix: prefix, MaxLength: int(numbers[0])}.buildPayload(uint32(numbers[1]))
+	return ROAConfig{Prefix: prefix, MaxLength: int(numbers[0])}.BuildPayload(uint32(numbers[1]))
 }

@@ -16,7 +16,7 @@ func TestROAFileErrorsNameTheLine(t *testing.T) {
 		"text"} {
 		path := filepath.Join(t.TempDir(), "roas.txt")
 		require.NoError(t, os.WriteFile(path, []byte("# comment\r\n2001:db8::/32 48 64501\r\n"+line), 0o600))
-		_, err := readROAFile(path, testASN)
+		_, err := ReadROAFile(path, testASN)
 		if err == nil || !strings.HasPrefix(err.Error(), path+":3: ") {
 			t.Errorf("error for %.20q is %v, expected one for line 3", line, err)
 		}

@@ -193,10 +193,11 @@ func (n *Node) RunTasks(ctx context.Context, recoverOwner publisher.RecoverFunc,
 }
 
 func (n *Node) publishTLSRevocations(ctx context.Context) error {
-	if n.IsHosted() { // No command changes its directory.
+	getEpoch := func() uint64 { return n.Lease.GetStatus().Epoch }
+	if n.IsHosted() {
+		tlsrevocation.RunHosted(ctx, n.Daemon, n.Repository, getEpoch, filepath.Dir(n.Settings.KeyFile.String()))
 		return nil
 	}
-	getEpoch := func() uint64 { return n.Lease.GetStatus().Epoch }
 	return tlsrevocation.Run(ctx, n.Daemon, n.Repository, getEpoch, filepath.Dir(n.Settings.KeyFile.String()), &n.tlsWriter)
 }
 

@@ -49,6 +49,8 @@ func (p *plan) buildConfig(node *inventory.Node) interface{ Validate() error } {
 		}
 	case identity.RoleCA:
 		return p.buildCAConfig(node, common)
+	case identity.RoleHostedCA:
+		return p.buildHostingConfig(node, common)
 	default:
 		return p.buildRouterConfig(node, common)
 	}
@@ -78,10 +80,15 @@ func (p *plan) buildCAConfig(node *inventory.Node, common daemon.Common) *ca.Con
 	settings.KeyLifetime = config.Duration(p.options.KeyLifetime)
 	settings.SilenceTimeout = p.inventory.HoldTime + p.inventory.RestartTime
 	settings.ROAFile = referToLabFile(getNetworkFile(node.ASN, roaFileName))
-	for _, signer := range p.targets[targetKey{node, inventory.KindActivation}] {
-		settings.Routers = append(settings.Routers, ca.RouterConfig{Name: signer.name, Address: signer.address, DialsCA: signer.address == ""})
-	}
+	settings.Routers = p.listRouterConfigs(node)
 	return settings
+}
+
+func (p *plan) listRouterConfigs(authority *inventory.Node) (routers []ca.RouterConfig) {
+	for _, signer := range p.targets[targetKey{authority, inventory.KindActivation}] {
+		routers = append(routers, ca.RouterConfig{Name: signer.name, Address: signer.address, DialsCA: signer.address == ""})
+	}
+	return routers
 }
 
 func (p *plan) buildRouterConfig(node *inventory.Node, common daemon.Common) *router.Config {

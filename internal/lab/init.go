@@ -157,7 +157,10 @@ func (p *plan) writeNetwork(root, member *identity.Authority, trustAnchor *ancho
 	if err != nil {
 		return err
 	}
-	return ca.InstallCertificate(keyFile, p.resolveNetworkFile(asn, ca.CertificateFileName), certificate)
+	if err := ca.InstallCertificate(keyFile, p.resolveNetworkFile(asn, ca.CertificateFileName), certificate); err != nil {
+		return err
+	}
+	return p.writeHostedCAs(asn)
 }
 
 func (p *plan) hasCA(asn uint32) bool {
@@ -177,7 +180,7 @@ func (p *plan) writeNodes(root, longLived *identity.Authority) error {
 	if err != nil {
 		return err
 	}
-	for _, node := range m.FilterNodes(func(node *inventory.Node) bool { return node.ASN == asn }) {
+	for _, node := range m.FilterNodes(func(node *inventory.Node) bool { return node.ASN == asn && node.HostedBy == "" }) {
 		configPath := m.ResolvePath(node.ConfigFile)
 		tlsDirectory := filepath.Join(filepath.Dir(configPath), tlsDirectoryName)
 		issuer, request := longLived, identity.LeafRequest{Role: node.Role, Name: node.Name, Hosts: []string{node.Host}}

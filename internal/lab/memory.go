@@ -20,6 +20,7 @@ const (
 	viewBytesPerSigner       = 7 << 10
 	// lightweightBytes is the mean cost of a lightweight node to its supervisor.
 	lightweightBytes = 3 << 20
+	hostedCABytes    = 512 << 10
 	// signingBytes is a signing router's additional cost of views and verification tables.
 	signingBytes = 16 << 20
 	// bytesPerPrefix is a router's cost of one prefix over all its peers.
@@ -50,6 +51,10 @@ func estimateRouterBytes(isSigning bool, prefixCount, signedRouteCount int, rout
 func EstimateMemory(m *inventory.Inventory, nodes []*inventory.Node) (estimate int64) {
 	signerCount := int64(len(ListSigningRouters(m)))
 	for _, node := range nodes {
+		if node.HostedBy != "" {
+			estimate += hostedCABytes
+			continue
+		}
 		if node.Lightweight {
 			estimate += lightweightBytes
 			continue

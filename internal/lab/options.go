@@ -56,6 +56,8 @@ type InitOptions struct {
 	RouteReflectors bool
 	// StandbyCAs gives each network that has a CA a second one.
 	StandbyCAs bool
+	// HostedCAs runs the members' CAs in one process of the federation, or two with StandbyCAs.
+	HostedCAs bool
 	// DialCAs makes each signing router connect to its CAs.
 	DialCAs     bool
 	SampleOneIn uint32

@@ -40,6 +40,7 @@ type plan struct {
 	signedRouteCounts map[string]int  // by router name
 	replicas          []*inventory.Node
 	backups           []*inventory.Node
+	hostingProcesses  []*inventory.Node
 	// targets and peers hold what the configuration of each node lists.
 	targets map[targetKey][]target
 	peers   map[*inventory.Node][]router.PeerConfig
@@ -169,6 +170,9 @@ func (p *plan) addFederation() {
 	}
 	p.connectToRepository(p.addNode(hosts[0], &inventory.Node{ID: inventory.TrustAnchorID, Role: identity.RoleCA, Name: "ta"}),
 		inventory.KindPublication)
+	if p.options.HostedCAs {
+		p.addHostingProcesses(hosts)
+	}
 	for index := range backupCacheCount {
 		name := fmt.Sprintf("backup-%d", index)
 		node := p.addNode(hosts[index*(len(hosts)-1)], &inventory.Node{ID: "cache:" + name, Role: identity.RoleCache, Name: name})
@@ -182,23 +186,26 @@ func (p *plan) addNetwork(host string, network topology.Network, routers []topol
 	asn := network.ASN
 	asnText := strconv.FormatUint(uint64(network.ASN), 10)
 	first := len(m.Networks) % backupCacheCount
-	backups := slices.Concat(p.backups[first:], p.backups[:first])
+	caches := slices.Concat(p.backups[first:], p.backups[:first])
 	m.Networks = append(m.Networks, inventory.Network{
 		ASN: asn, PrefixFile: getNetworkFile(asn, "prefixes.txt"), PrefixCount: len(network.Prefixes),
 	})
-	var cache *inventory.Node
 	var authorities []*inventory.Node
 	addCA := func(name string, isStandby bool) {
 		node := p.addNode(host, &inventory.Node{ID: "ca:" + name, Role: identity.RoleCA, Name: "ca-" + name, ASN: asn, Standby: isStandby})
 		authorities = append(authorities, p.connectToRepository(node, inventory.KindPublication))
 	}
 	if slices.ContainsFunc(routers, func(r topology.Router) bool { return r.Signing }) {
-		addCA(asnText, false)
-		if p.options.StandbyCAs {
-			addCA(asnText+"-standby", true)
+		if authorities = p.addHostedCAs(asn, asnText); len(authorities) == 0 {
+			addCA(asnText, false)
+			if p.options.StandbyCAs {
+				addCA(asnText+standbySuffix, true)
+			}
 		}
-		cache = p.addNode(host, &inventory.Node{ID: "cache:" + asnText, Role: identity.RoleCache, Name: "cache-" + asnText, ASN: asn})
-		p.connectToRepository(cache, inventory.KindRRDP)
+		if !p.options.HostedCAs || !p.isLightweight[asn] { // Thousands of caches would not fit on one machine.
+			cache := p.addNode(host, &inventory.Node{ID: "cache:" + asnText, Role: identity.RoleCache, Name: "cache-" + asnText, ASN: asn})
+			caches = slices.Insert(caches, 0, p.connectToRepository(cache, inventory.KindRRDP))
+		}
 	}
 	for _, r := range routers {
 		node := p.addNode(host, &inventory.Node{
@@ -206,7 +213,7 @@ func (p *plan) addNetwork(host string, network topology.Network, routers []topol
 		})
 		if r.Signing {
 			node.SignedRouteEstimate = p.signedRouteCounts[r.Name]
-			for _, destination := range slices.Concat([]*inventory.Node{cache}, backups) {
+			for _, destination := range caches {
 				node.Caches = append(node.Caches, destination.ID)
 				p.connectNodes(node, destination, inventory.KindRTR)
 			}
@@ -284,7 +291,8 @@ func (p *plan) addSessions() {
 func (p *plan) addSupervisors() {
 	m := p.inventory
 	for _, host := range slices.Concat(p.hosts, p.options.FederationHosts) {
-		for nodes := range slices.Chunk(m.FilterNodes(func(node *inventory.Node) bool { return node.Host == host }), maxNodesPerSupervisor) {
+		isLocalProcess := func(node *inventory.Node) bool { return node.Host == host && node.HostedBy == "" }
+		for nodes := range slices.Chunk(m.FilterNodes(isLocalProcess), maxNodesPerSupervisor) {
 			for _, node := range nodes {
 				node.SupervisorIndex = len(m.Supervisors)
 			}
@@ -293,5 +301,8 @@ func (p *plan) addSupervisors() {
 				Host: host, Address: address, Listen: GetListenAddress(address), Directory: fmt.Sprintf("supervisors/%d", len(m.Supervisors)),
 			})
 		}
+	}
+	for _, node := range m.Nodes {
+		node.SupervisorIndex = m.GetProcess(node).SupervisorIndex
 	}
 }

@@ -170,7 +170,7 @@ type startGroup struct {
 }
 
 func (g startGroup) containsNode(node *inventory.Node) bool {
-	return node.Role == g.role && node.Standby == g.isStandby
+	return node.GetCommand() == string(g.role) && node.Standby == g.isStandby
 }
 
 func (i *Instance) startGroup(ctx context.Context, group startGroup) error {

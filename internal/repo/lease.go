@@ -57,7 +57,7 @@ func (l leaseState) computeSuccessor(request api.LeaseRequest, epoch uint64) lea
 			ID: api.LeaseID{Epoch: epoch, Counter: l.ID.Counter + 1}, Predecessor: l.ID,
 			Token: request.Token, Holder: request.Holder, Version: l.Version + 1, FirstUnmerged: firstUnmerged,
 		}
-	default:
+	case request.ReplacedVersion == 0: // A hosted holder renews at once, so a takeover that contests would never name the current version.
 		l.IsContested = true
 	}
 	return l

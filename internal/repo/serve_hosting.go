@@ -55,7 +55,8 @@ func (s *writeServer) watchMembers(request *http.Request, watch api.MemberWatch)
 		// A standby watches no member, but states the ledger's position to operators.
 		isLedgerNews := len(watch.Versions) == 0 && changes.LedgerPosition != watch.LedgerPosition
 		watch.LedgerPosition = selectReadPosition(watch, changes)
-		return err != nil || len(changes.Versions) > 0 || changes.TrustHash != watch.TrustHash || isLedgerNews
+		return err != nil || len(changes.Versions) > 0 || isLedgerNews ||
+			changes.TrustHash != watch.TrustHash || changes.HostingLease != watch.HostingLease
 	}, s.renewals.WatchSubmissions)
 	if err != nil {
 		return api.MemberChanges{}, err
@@ -77,7 +78,8 @@ func (s *writeServer) listMemberChanges(current *state, watch api.MemberWatch) (
 		return api.MemberChanges{LedgerPosition: watch.LedgerPosition}, err
 	}
 	changes := api.MemberChanges{
-		LedgerPosition: current.Ledger.GetPosition(), TrustHash: current.Trust.formatHash(), Time: s.replica.clock.GetTime(),
+		LedgerPosition: current.Ledger.GetPosition(), TrustHash: current.Trust.formatHash(), HostingLease: current.HostingLease.ID,
+		Time: s.replica.clock.GetTime(),
 	}
 	isNamed := map[uint32]bool{}
 	affectsAll := changes.LedgerPosition < watch.LedgerPosition || changes.LedgerPosition-watch.LedgerPosition > maxWatchedEntryCount

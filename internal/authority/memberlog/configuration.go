@@ -34,7 +34,9 @@ func (a Author) PlanReload(state State, applied, file Version) (events []authori
 	for _, name := range listRemovedNames(applied, file) {
 		events = append(events, a.RemoveRouter(name))
 	}
-	events = append(events, a.changeROAs(roaChange{file.ROAs.RemovePayloads(applied.ROAs), applied.ROAs.RemovePayloads(file.ROAs)})...)
+	events = append(events, a.changeROAs(roaChange{
+		Added: file.ROAs.RemovePayloads(applied.ROAs), Removed: applied.ROAs.RemovePayloads(file.ROAs),
+	})...)
 	events = append(events, a.planASPAs(state.ASPAs, applied.ASPAs, file.ASPAs)...)
 	if file.Freeze != applied.Freeze && (file.Freeze || state.Freeze != FreezeRequested) {
 		events = append(events, a.SetFreeze(file.Freeze))
@@ -95,7 +97,7 @@ func (a Author) PlanStart(state State, applied, file Version) (events []authorit
 
 // PlanReplacement returns the events that make state equal to file. They end no freeze that a command has set.
 func (a Author) PlanReplacement(state State, file Version) []authority.Event {
-	file.Removals = nil
+	file.Removals, file.ROAs = nil, file.ROAs.AddPayloads(state.RequestedROAs)
 	applied := Version{Routers: state.Routers, ROAs: state.ROAs, Freeze: state.IsFrozen()}
 	applied.ASPAs = state.ASPAs.selectConfigured(file.ASPAs)
 	return a.PlanReload(state, applied, file)
@@ -111,7 +113,7 @@ func DescribeDifferences(state State, file Version) (differences []string) {
 		}
 	}
 	addPayloads("add", file.ROAs.RemovePayloads(state.ROAs))
-	addPayloads("withdraw", state.ROAs.RemovePayloads(file.ROAs))
+	addPayloads("withdraw", state.ROAs.RemovePayloads(file.ROAs).RemovePayloads(state.RequestedROAs))
 	differences = append(differences, describeASPADifferences(state.ASPAs, file.ASPAs)...)
 	if file.Freeze && !state.IsFrozen() {
 		differences = append(differences, "freeze the schedule")

@@ -22,6 +22,8 @@ const (
 type roaChange struct {
 	Added   ROAs `json:"added,omitempty"`
 	Removed ROAs `json:"removed,omitempty"`
+	// IsRequested means that a command has made the change, and no file.
+	IsRequested bool `json:"requested,omitempty"`
 }
 
 func newEvent(entry ledger.Entry, data any) authority.Event {
@@ -72,6 +74,11 @@ func (a Author) changeROAs(change roaChange) []authority.Event {
 		return nil
 	}
 	return []authority.Event{newEvent(a.newEntry(KindROAsChanged, ""), change)}
+}
+
+// RequestROAs returns the events of a command that removes and then adds payloads.
+func (a Author) RequestROAs(added, removed ROAs) []authority.Event {
+	return a.changeROAs(roaChange{Added: added, Removed: removed, IsRequested: true})
 }
 
 // IssueCertificate returns the event that adds certificate.

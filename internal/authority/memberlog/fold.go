@@ -30,6 +30,9 @@ func (s State) ApplyEvents(events []authority.Event) State {
 		case KindROAsChanged:
 			change := decodeData[roaChange](event)
 			s.ROAs = s.ROAs.RemovePayloads(change.Removed).AddPayloads(change.Added)
+			if s.RequestedROAs = s.RequestedROAs.RemovePayloads(change.Removed); change.IsRequested {
+				s.RequestedROAs = s.RequestedROAs.AddPayloads(change.Added)
+			}
 		case KindASPAChanged:
 			s.ASPAs = s.ASPAs.applyEvent(event)
 		case ledger.KindFrozen:
@@ -102,7 +105,7 @@ func (Fold) RebaseEvent(lost authority.Event, later []authority.Event) []authori
 		if event.Kind == KindROAsChanged {
 			other := decodeData[roaChange](event)
 			named := other.Added.AddPayloads(other.Removed)
-			change = roaChange{change.Added.RemovePayloads(named), change.Removed.RemovePayloads(named)}
+			change.Added, change.Removed = change.Added.RemovePayloads(named), change.Removed.RemovePayloads(named)
 		}
 	}
 	return Author{lost.Member, lost.Actor}.changeROAs(change)

@@ -84,8 +84,10 @@ type Certificate struct {
 type State struct {
 	Routers Routers `json:"routers,omitempty"`
 	ROAs    ROAs    `json:"roas,omitempty"`
-	ASPAs   ASPAs   `json:"aspas,omitempty"`
-	Freeze  Freeze  `json:"freeze,omitempty"`
+	// RequestedROAs is the part of ROAs that commands have added, and that a file therefore need not list.
+	RequestedROAs ROAs   `json:"requested_roas,omitempty"`
+	ASPAs         ASPAs  `json:"aspas,omitempty"`
+	Freeze        Freeze `json:"freeze,omitempty"`
 	// Certificates is in order of issue.
 	Certificates []Certificate `json:"certificates,omitempty"`
 	// TLSCertificates describes the credentials of the member's nodes and operators.

@@ -209,6 +209,9 @@ func (k *Keeper) Confirm(ctx context.Context) error {
 	return nil
 }
 
+// RequestUpdate makes the next request to the repository immediate.
+func (k *Keeper) RequestUpdate() { notify.Send(k.requested) }
+
 // Hold confirms the lease, and returns a context that ends as soon as a further confirmation fails.
 // That precedes a takeover on expiry.
 func (k *Keeper) Hold(ctx context.Context) (_ context.Context, release func(), _ error) {

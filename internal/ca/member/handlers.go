@@ -25,6 +25,7 @@ var errQuarantineWithoutEmergency = httpapi.Errorf(http.StatusBadRequest, "quara
 
 func (m *member) registerHandlers() {
 	mux := m.Daemon.Mux
+	m.registerROAHandlers()
 	allowWrite := httpapi.AllowSameNetwork(identity.RoleOperator)
 	m.registerASPAHandlers()
 	httpapi.HandleJSON(mux, "POST "+api.PathRollovers, allowWrite, m.handleRolloverRequest)

@@ -98,6 +98,9 @@ func openHostLog(n *ca.Node) (h *hostLog, err error) {
 
 // listTasks returns the tasks that every host runs.
 func (h *hostLog) listTasks() []func(context.Context) error {
+	if h.node.IsHosted() { // Its member has no file to correct.
+		return []func(context.Context) error{h.Run, h.runSubmissions}
+	}
 	return []func(context.Context) error{h.Run, h.runSubmissions, h.runComparisons}
 }
 
@@ -163,6 +166,9 @@ func (h *hostLog) waitForOutbox(ctx context.Context, timeout time.Duration) bool
 
 // handleReplacement makes the state equal to the loaded configuration.
 func (h *hostLog) handleReplacement(request *http.Request) (api.ConfigChanges, error) {
+	if h.node.IsHosted() {
+		return api.ConfigChanges{}, httpapi.Errorf(http.StatusBadRequest, "a hosted CA has no configuration to apply; nothing was changed")
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	err := h.synchronizeState(request.Context())

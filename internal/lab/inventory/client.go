@@ -45,7 +45,9 @@ func (m *Inventory) GetOperatorClient(asn uint32) (*httpapi.Client, error) {
 	if m.clientsByASN == nil {
 		m.clientsByASN = map[uint32]*httpapi.Client{}
 	}
-	m.clientsByASN[asn] = m.recordRequests(asn, httpapi.NewClient(credentials, identity.AcceptAny))
+	client := httpapi.NewClient(credentials, identity.AcceptAny)
+	client.GetTransport().TLSClientConfig.ServerName = identity.FormatServerName(asn)
+	m.clientsByASN[asn] = m.recordRequests(asn, client)
 	return m.clientsByASN[asn], nil
 }
 

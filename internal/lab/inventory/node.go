@@ -11,9 +11,9 @@ import (
 // TrustAnchorID is the node ID of the federation's CA.
 const TrustAnchorID = "ca:ta"
 
-// Node is one daemon process.
+// Node is one daemon process, or a hosted CA.
 type Node struct {
-	// ID is replica:INDEX, cache:ASN, cache:backup-INDEX, ca:ASN, ca:ASN-standby, ca:ta or router:NAME.
+	// ID is replica:INDEX, cache:ASN, cache:backup-INDEX, ca:ASN, ca:ASN-standby, ca:ta, ca:hosted, ca:hosted-standby or router:NAME.
 	ID   string        `json:"id"`
 	Role identity.Role `json:"role"`
 	// Name is the name in the node's TLS identity.
@@ -28,6 +28,8 @@ type Node struct {
 	Packed bool `json:"packed,omitempty"`
 	// Standby marks a network's second CA, which starts after the first. Either can hold the lease later.
 	Standby bool `json:"standby,omitempty"`
+	// HostedBy is the ID of the process that runs a hosted CA, and whose API address and log the node has.
+	HostedBy string `json:"hosted_by,omitempty"`
 	// Lightweight marks a node that runs inside its supervisor, without proxies, and loads only the control plane.
 	Lightweight bool `json:"lightweight,omitempty"`
 	// SignedRouteEstimate is about how many signed routes a router receives, for the memory estimate.
@@ -57,6 +59,22 @@ func (m *Inventory) FindNode(id string) *Node {
 		}
 	})
 	return m.nodesByID[id]
+}
+
+// GetProcess returns the hosting process of a hosted CA, and any other node itself.
+func (m *Inventory) GetProcess(node *Node) *Node {
+	if node.HostedBy != "" {
+		return m.FindNode(node.HostedBy)
+	}
+	return node
+}
+
+// GetCommand returns the command of pathseal that runs the node.
+func (n *Node) GetCommand() string {
+	if n.Role == identity.RoleHostedCA {
+		return string(identity.RoleCA)
+	}
+	return string(n.Role)
 }
 
 // GetNode is FindNode with a config.InputError for an unknown ID.
@@ -99,17 +117,19 @@ func (m *Inventory) ListNodes(role identity.Role) []*Node {
 	return m.FilterNodes(func(node *Node) bool { return node.Role == role })
 }
 
-// SelectNodes resolves a node ID, or as:ASN for every node of a network.
+// SelectNodes resolves a node ID, or as:ASN for every node that a network runs. A fault cannot hit one hosted CA
+// without the others, so its ID or that of its process selects the process and all of them.
 func (m *Inventory) SelectNodes(selector string) ([]*Node, error) {
 	if asnText, isNetwork := strings.CutPrefix(selector, "as:"); isNetwork {
 		asn, err := strconv.ParseUint(asnText, 10, 32)
 		if err == nil && m.FindNetwork(uint32(asn)) != nil {
-			return m.FilterNodes(func(node *Node) bool { return node.ASN == uint32(asn) }), nil
+			return m.FilterNodes(func(node *Node) bool { return node.ASN == uint32(asn) && node.HostedBy == "" }), nil
 		}
 	}
 	node, err := m.GetNode(selector)
 	if err != nil {
 		return nil, err
 	}
-	return []*Node{node}, nil
+	process := m.GetProcess(node)
+	return m.FilterNodes(func(other *Node) bool { return other == process || other.HostedBy == process.ID }), nil
 }

@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -27,7 +28,8 @@ func forEachNode(nodes []*inventory.Node, visit func(*inventory.Node) error) err
 }
 
 func (r *runner) planProcessFault(e *eventRun) error {
-	nodes, err := r.lab.SelectNodes(e.Node)
+	affected, err := r.lab.SelectNodes(e.Node)
+	nodes := slices.DeleteFunc(slices.Clone(affected), func(node *inventory.Node) bool { return node.HostedBy != "" })
 	for _, node := range nodes {
 		r.processes[node] = &processState{countsByType: map[string]int{}}
 	}
@@ -43,7 +45,7 @@ func (r *runner) planProcessFault(e *eventRun) error {
 		}
 	}
 	e.execute = func(ctx context.Context) error {
-		err := r.runFault(ctx, e, fault{nodes: nodes, apply: changeCounts(1), undo: changeCounts(-1)})
+		err := r.runFault(ctx, e, fault{nodes: affected, apply: changeCounts(1), undo: changeCounts(-1)})
 		if e.Type == TypeCrash {
 			err = errors.Join(err, forEachNode(nodes, r.repeatOriginations))
 		}

@@ -48,9 +48,12 @@ func (c *Client) sendOperations(ctx context.Context, path string, operations map
 
 func (c *Client) applyToNodes(ctx context.Context, path, name string, nodes []*inventory.Node) error {
 	operations := map[int]operation{}
+	isListed := map[*inventory.Node]bool{}
 	for _, node := range nodes {
-		index := node.SupervisorIndex
-		operations[index] = operation{Name: name, Nodes: append(operations[index].Nodes, node.ID)}
+		if process, index := c.inventory.GetProcess(node), node.SupervisorIndex; !isListed[process] {
+			isListed[process] = true
+			operations[index] = operation{Name: name, Nodes: append(operations[index].Nodes, process.ID)}
+		}
 	}
 	return c.sendOperations(ctx, path, operations)
 }

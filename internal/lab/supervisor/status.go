@@ -74,7 +74,10 @@ func (s *supervisor) getStatuses(ctx context.Context, maxAge time.Duration) []No
 }
 
 func (s *supervisor) observeNode(ctx context.Context, node *inventory.Node) NodeStatus {
-	child := s.processes.getProcess(node.ID)
+	child := s.processes.getProcess(s.inventory.GetProcess(node).ID)
+	if node.HostedBy != "" {
+		child.PID = 0 // Its process has the usage.
+	}
 	status := NodeStatus{ID: node.ID, State: child.state, PID: child.PID, ObservedAt: time.Now()}
 	switch child.state {
 	case StateExited:

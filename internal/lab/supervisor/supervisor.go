@@ -145,7 +145,7 @@ func (s *supervisor) startNode(node *inventory.Node) error {
 		return nil
 	}
 	c := Command{
-		Arguments:   []string{os.Args[0], string(node.Role), "run", "--config", s.inventory.ResolvePath(node.ConfigFile)},
+		Arguments:   []string{os.Args[0], node.GetCommand(), "run", "--config", s.inventory.ResolvePath(node.ConfigFile)},
 		Environment: os.Environ(),
 		LogPath:     s.inventory.ResolvePath(node.LogFile),
 	}
@@ -164,7 +164,7 @@ func (s *supervisor) chooseThreadCount(node *inventory.Node) int {
 	switch node.Role {
 	case identity.RoleRouter:
 		threadCount = min(hostThreadBudget/s.hostRouterCount, s.inventory.PrefixCount/prefixesPerThread)
-	case identity.RoleRepo:
+	case identity.RoleRepo, identity.RoleHostedCA:
 		threadCount = min(len(s.inventory.Nodes)/100, 8)
 	}
 	return min(max(threadCount, 2), runtime.GOMAXPROCS(0))

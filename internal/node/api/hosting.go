@@ -11,7 +11,7 @@ const (
 	// PathMemberWatch, on a replica: POST MemberWatch returns MemberChanges.
 	PathMemberWatch = "/v1/member-watch"
 	// PathHostedMembers, on a hosting process: GET returns []HostedMember, and POST stores HostedFiles.
-	// GET with "/ASN" appended returns HostedFiles.
+	// POST with "/ASN" appended returns HostedFiles, which has Version 0 for an unknown member.
 	PathHostedMembers = "/v1/hosted-members"
 )
 
@@ -45,6 +45,7 @@ type MemberWatch struct {
 	Versions       MemberVersions `json:"versions,omitempty"`
 	LedgerPosition uint64         `json:"ledger_position"`
 	TrustHash      string         `json:"trust_hash"`
+	HostingLease   LeaseID        `json:"hosting_lease"`
 	WaitSeconds    float64        `json:"wait_seconds,omitempty"`
 }
 
@@ -54,12 +55,14 @@ type MemberChanges struct {
 	Versions       MemberVersions `json:"versions,omitempty"`
 	LedgerPosition uint64         `json:"ledger_position"`
 	TrustHash      string         `json:"trust_hash"`
+	HostingLease   LeaseID        `json:"hosting_lease"`
 	Time           time.Time      `json:"time"`
 }
 
 // Values of HostedMember.State, besides those of LeaseStatus.State.
 const (
-	HostedStopped  = "stopped"  // the process is the standby, has not started this CA yet, or the member is revoked
+	HostedStopped  = "stopped"  // the process is the standby, or has not started this CA yet
+	HostedRevoked  = "revoked"  // the federation has revoked the member
 	HostedFailed   = "failed"   // the CA cannot start
 	HostedReleased = "released" // the process has deleted the member's keys
 )
@@ -67,10 +70,11 @@ const (
 // HostedMember is the state of one member at a hosting process.
 type HostedMember struct {
 	ASN uint32 `json:"asn"`
-	// Version orders the member's HostedFiles.
-	Version uint64 `json:"version"`
-	State   string `json:"state"`
-	Ready   bool   `json:"ready"`
+	// Version and ModifiedAt are those of the member's HostedFiles.
+	Version    uint64    `json:"version"`
+	ModifiedAt time.Time `json:"modified_at,omitzero"`
+	State      string    `json:"state"`
+	Ready      bool      `json:"ready"`
 	// Alarms holds the codes of the CA's alarms.
 	Alarms []string `json:"alarms,omitempty"`
 	Error  string   `json:"error,omitempty"`
@@ -80,6 +84,8 @@ type HostedMember struct {
 type HostedFiles struct {
 	ASN     uint32 `json:"asn"`
 	Version uint64 `json:"version"`
+	// ModifiedAt orders the changes that the member's CA has made within one Version.
+	ModifiedAt time.Time `json:"modified_at,omitzero"`
 	// Files is keyed by name, and has private keys. Without any, the member is released.
 	Files map[string][]byte `json:"files,omitempty"`
 }

@@ -98,16 +98,20 @@ func New(role identity.Role, settings Common) (*Daemon, error) {
 	}
 	d.startLogging(level)
 	d.Registry = prometheus.NewRegistry()
-	d.initialize(settings.DataDirectory.String())
+	d.removeTemporaryFiles(settings.DataDirectory.String())
+	d.initialize()
 	d.registerProcessRoutes()
 	return d, nil
 }
 
-// initialize requires the Logger and the Registry.
-func (d *Daemon) initialize(dataDirectory string) {
+func (d *Daemon) removeTemporaryFiles(dataDirectory string) {
 	if err := durable.RemoveTemporaryFiles(dataDirectory, "*"); err != nil {
 		d.Logger.Warn("the temporary files of an interrupted write are not removed", "error", err)
 	}
+}
+
+// initialize requires the Logger and the Registry.
+func (d *Daemon) initialize() {
 	d.Alarms = NewAlarms(d.Logger)
 	d.Mux = httpapi.NewMux(d.Credentials)
 	d.Mux.WriteLogger = d.WriteLogger

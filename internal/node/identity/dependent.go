@@ -2,9 +2,6 @@ package identity
 
 import "time"
 
-// RoleHostedCA is the role of a process of the federation that runs members' CAs.
-const RoleHostedCA Role = "hosted-ca"
-
 // NewDependent returns credentials in memory that use the roots and revocations of c, so that a process with thousands of
 // identities parses each trust update once. Trust updates for the result are applied to c.
 func (c *Credentials) NewDependent(leaf Leaf) (*Credentials, error) {

@@ -38,6 +38,8 @@ const (
 	RoleCA       Role = "ca"
 	RoleRouter   Role = "router"
 	RoleOperator Role = "operator"
+	// RoleHostedCA is a process of the federation that runs members' CAs.
+	RoleHostedCA Role = "hosted-ca"
 	// RoleViewer reads what an operator reads, and can change nothing.
 	RoleViewer Role = "viewer"
 )
@@ -61,13 +63,13 @@ func (i Identity) IsFederation() bool { return i.ASN == FederationASN }
 // String returns the URI form, such as pathseal://as64500/router/r1.
 func (i Identity) String() string { return i.buildURI().String() }
 
-// Validate checks the role and the name. Only the federation has the repo role.
+// Validate checks the role and the name. Only the federation has the roles repo and hosted-ca.
 func (i Identity) Validate() error {
-	if !slices.Contains([]Role{RoleRepo, RoleCache, RoleCA, RoleRouter, RoleOperator, RoleViewer}, i.Role) {
-		return fmt.Errorf("unknown role %q: expected repo, cache, ca, router, operator or viewer", i.Role)
+	if !slices.Contains([]Role{RoleRepo, RoleCache, RoleCA, RoleRouter, RoleOperator, RoleViewer, RoleHostedCA}, i.Role) {
+		return fmt.Errorf("unknown role %q: expected repo, cache, ca, hosted-ca, router, operator or viewer", i.Role)
 	}
-	if i.Role == RoleRepo && !i.IsFederation() {
-		return fmt.Errorf("role repo is reserved for the federation, not AS%d", i.ASN)
+	if (i.Role == RoleRepo || i.Role == RoleHostedCA) && !i.IsFederation() {
+		return fmt.Errorf("role %s is reserved for the federation, not AS%d", i.Role, i.ASN)
 	}
 	return ValidateName(i.Name)
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,6 +47,7 @@ func newBenchControlCommand() *cobra.Command {
 	flags.IntVar(&options.RolloverCount, "rollovers", 5, "number of scheduled rollovers, and of emergencies")
 	flags.StringSliceVar(&options.Skipped, "skip", nil, "leave out the `PHASES` all-keys, order or restarts")
 	flags.StringVar(&options.ProfileDirectory, "profile-directory", "", "write CPU and heap profiles to `DIR`")
+	flags.BoolVar(&options.HostedCAs, "hosted-cas", false, "make every network a member with a hosted CA, and measure that process")
 	flags.BoolVar(&options.Force, "force", false, "start even if the memory estimate exceeds the available memory")
 	return command
 }
@@ -54,8 +56,11 @@ func formatControlResult(output *textOutput, result *control.Result) {
 	output.addLine("Seed %d: %d members, %d signing routers, %d entries of history. Each row is one process.",
 		result.Seed, result.MemberCount, result.RouterCount, result.LedgerEntryCount)
 	output.addRow("PROCESS", "RSS", "SOCKETS", "IDLE CORES", "CPU MS/ROLLOVER", "KB READ", "KB WRITTEN", "CPU MS/EMERGENCY", "CPU S/ALL KEYS")
-	for _, group := range control.Groups {
+	for _, group := range slices.Concat(control.Groups, control.HostingGroups) {
 		footprint, scheduled := result.Footprints[group], result.Scheduled.Costs[group]
+		if footprint.RSSBytes == 0 {
+			continue
+		}
 		output.addRow(group, lab.FormatBytes(footprint.RSSBytes), footprint.SocketCount, fmt.Sprintf("%.3f", result.Idle[group].CPUSeconds),
 			fmt.Sprintf("%.0f", 1000*scheduled.CPUSeconds), fmt.Sprintf("%.0f", scheduled.ReadBytes/1000),
 			fmt.Sprintf("%.0f", scheduled.WrittenBytes/1000), fmt.Sprintf("%.0f", 1000*result.Emergency.Costs[group].CPUSeconds),
@@ -72,6 +77,16 @@ func formatControlResult(output *textOutput, result *control.Result) {
 	addRollovers("emergency", result.Emergency)
 	addRollovers("all keys at once", result.AllKeys)
 	addRollovers("federation-wide emergency", result.Order)
+	if h := result.Hosting; h != nil {
+		output.addLine("")
+		output.addLine("Emergencies revoke after %.2f s, and after %.2f s beside another member's flood of %.0f requests a second.",
+			h.RevocationSeconds, h.FloodedRevocationSeconds, h.FloodRequestsPerSecond)
+		for index, start := range []control.HostingStart{h.Restart, h.Takeover} {
+			output.addLine("%s starts every CA in %.1f s and %.0f s of CPU, with at most %s and %d sockets. An emergency revokes after %.2f s.",
+				[]string{"A restart", "A takeover"}[index], start.Seconds, start.CPUSeconds, lab.FormatBytes(start.Peak.RSSBytes),
+				start.Peak.SocketCount, start.RevocationSeconds)
+		}
+	}
 	if r := result.Restarts; r != (control.Restarts{}) {
 		output.addLine("")
 		output.addLine("A follower restarts in %.1f s, with %s.", r.ReplicaSeconds, lab.FormatBytes(r.ReplicaRSSBytes))

@@ -9,6 +9,7 @@ import (
 
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/anchor"
+	"pathseal.example/pathseal/internal/ca/hosting"
 	"pathseal.example/pathseal/internal/ca/member"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -28,6 +29,9 @@ func runCA(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
+	if settings.HostedDirectory != "" {
+		return hosting.Run(ctx, settings, member.Role)
+	}
 	// ErrUnknownMembersDirectory concerns another file than configPath, and the commands report it themselves.
 	if err := enrolment.CheckMembersDirectory(settings); err != nil && !errors.Is(err, enrolment.ErrUnknownMembersDirectory) {
 		return err
@@ -46,7 +50,8 @@ func newDecommissionRouterCommand() (command *cobra.Command) {
 
 func newEnrolRouterCommand() *cobra.Command {
 	var router ca.RouterConfig
-	command := newCAFileCommand("enrol-router NAME (HOST:PORT | --dials-ca | --external)", "Add a signing router, by TLS name and API address", 2,
+	command := newCAFileCommand("enrol-router NAME (HOST:PORT | --dials-ca | --external)", "Add a signing router, by TLS name and API address",
+		2,
 		func(configPath string, arguments []string) (string, error) {
 			router.Name = arguments[0]
 			router.Address = strings.Join(arguments[1:], "")

@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/node/api"
-	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/fleet"
 )
 
@@ -34,8 +33,7 @@ func printLeaseRows(command *cobra.Command, rows []leaseRow, queryErr error) err
 func newCAStatusCommand() *cobra.Command {
 	return newFleetCommand("status", "Show which CAs are active and which are standbys", cobra.NoArgs,
 		func(command *cobra.Command, daemons *fleet.Fleet, _ []string) error {
-			isCA := func(node identity.Identity) bool { return node.Role == identity.RoleCA }
-			rows, err := fleet.QueryWithRetry(command.Context(), daemons, isCA, func(authority *fleet.Endpoint) ([]leaseRow, error) {
+			rows, err := fleet.QueryWithRetry(command.Context(), daemons, fleet.HasLease, func(authority *fleet.Endpoint) ([]leaseRow, error) {
 				row := newLeaseRow(authority)
 				if err := authority.Get(command.Context(), api.PathLease, &row.LeaseStatus); err != nil {
 					return nil, err

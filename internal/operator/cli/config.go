@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/hosting"
 	"pathseal.example/pathseal/internal/cache"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -49,7 +50,7 @@ var configFormats = []configFormat{
 		return cmp.Or(err, settings.CheckDataDirectory(),
 			checkCredentials(path, identity.RoleCache, settings.TLS, nil))
 	}},
-	{identity.RoleCA, []string{"certificate_file", "trust_anchor", "router", "roa"},
+	{identity.RoleCA, []string{"certificate_file", "trust_anchor", "hosted_directory", "router", "roa"},
 		func(path string, _ *[]string) error { return checkCAConfig(path) }},
 	{identity.RoleRepo, []string{"replica"}, func(path string, _ *[]string) error {
 		settings, err := repo.LoadConfig(path)
@@ -85,6 +86,10 @@ func checkCAConfig(path string) error {
 	settings, err := ca.LoadConfig(path)
 	if err != nil {
 		return err
+	}
+	if settings.HostedDirectory != "" {
+		return cmp.Or(hosting.CheckConfig(settings), settings.CheckDataDirectory(),
+			checkCredentials(path, identity.RoleHostedCA, settings.TLS, nil))
 	}
 	return cmp.Or(ca.CheckConfig(path), settings.CheckDataDirectory(), enrolment.CheckMembersDirectory(settings),
 		checkCredentials(path, identity.RoleCA, settings.TLS, settings.CheckIdentity))

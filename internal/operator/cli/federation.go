@@ -49,7 +49,8 @@ func addOutputFlag(command *cobra.Command, path *string, description string) {
 func newFederationCommand() *cobra.Command {
 	return newGroupCommand("federation", "Found a federation and manage its members",
 		newFederationInitCommand(), newFederationCertifyCommand(), newFederationRevokeCommand(), newReplaceTLSRootCommand(),
-		newFederationRenewCommand(),
+		newFederationRenewCommand(), newFederationHostCommand(), newFederationHostedCommand(), newFederationExportCommand(),
+		newFederationReleaseCommand(),
 		newFederationOriginsCommand(), newFederationEndOriginsCommand(),
 		newFederationSubcommand("members DIR", "List the members' certificates", 1, listMembers))
 }
@@ -126,43 +127,60 @@ func newFederationRenewCommand() *cobra.Command {
 }
 
 func newFederationCertifyCommand() *cobra.Command {
-	var prefixTexts []string
-	var prefixPath string
-	var replace bool
-	var asnTexts []string
+	var resources resourceFlags
 	command := newFederationResponseCommand("certify", "Admit a member with its AS numbers and prefixes",
 		func(command *cobra.Command, federation *enrolment.Federation, exchange enrolment.Exchange) error {
-			prefixes, prefixErr := collectPrefixes(prefixTexts, prefixPath)
-			additionalASNs, asnErr := parseAdditionalASNs(asnTexts)
-			member, memberErr := federation.GetMember(exchange.ASN)
-			if err := errors.Join(prefixErr, asnErr, memberErr); err != nil {
-				return err
-			}
-			change := enrolment.ResourceChange{Prefixes: &prefixes, AdditionalASNs: &additionalASNs, MayReplace: replace}
-			if replace && !command.Flags().Changed("prefix") && prefixPath == "" {
-				change.Prefixes, prefixes = nil, member.Enrolment.Prefixes.Value
-			}
-			if replace && !command.Flags().Changed("additional-asn") {
-				change.AdditionalASNs = nil
-				additionalASNs = slices.DeleteFunc(slices.Clone(member.Enrolment.ASNs.Value), func(held uint32) bool { return held == exchange.ASN })
-				if len(additionalASNs) > 0 {
-					command.PrintErrf("AS%d keeps its additional ASNs %v; --additional-asn \"\" removes them.\n", exchange.ASN, additionalASNs)
-				}
-			}
-			warnings := federation.ReviewResources(exchange.ASN, prefixes, additionalASNs)
-			if err := federation.CertifyMember(command.Context(), exchange, change); err != nil {
-				return err
-			}
-			printWarnings(command, warnings...)
-			return nil
+			return resources.certifyMember(command, federation, exchange.ASN, func(change enrolment.ResourceChange) error {
+				return federation.CertifyMember(command.Context(), exchange, change)
+			})
 		})
-	command.Flags().StringSliceVar(&asnTexts, "additional-asn", nil,
-		"a further `ASN` that the member holds; repeat it or separate by commas")
-	command.Flags().StringSliceVar(&prefixTexts, "prefix", nil, "a `PREFIX` that the member holds; repeat it or separate by commas")
-	command.Flags().StringVar(&prefixPath, "prefix-file", "", "`FILE` with one prefix per line")
-	command.Flags().BoolVar(&replace, "replace", false,
-		`replace an existing member's key, and each list of prefixes or additional ASNs that is given; "" is an empty list`)
+	resources.addFlags(command)
 	return command
+}
+
+// resourceFlags says what a member holds.
+type resourceFlags struct {
+	prefixTexts, asnTexts []string
+	prefixPath            string
+	replace               bool
+}
+
+func (r *resourceFlags) addFlags(command *cobra.Command) {
+	command.Flags().StringSliceVar(&r.asnTexts, "additional-asn", nil,
+		"a further `ASN` that the member holds; repeat it or separate by commas")
+	command.Flags().StringSliceVar(&r.prefixTexts, "prefix", nil, "a `PREFIX` that the member holds; repeat it or separate by commas")
+	command.Flags().StringVar(&r.prefixPath, "prefix-file", "", "`FILE` with one prefix per line")
+	command.Flags().BoolVar(&r.replace, "replace", false,
+		`replace an existing member's key, and each list of prefixes or additional ASNs that is given; "" is an empty list`)
+}
+
+// certifyMember passes the resources of member asn to certify, and then prints the warnings about them.
+func (r *resourceFlags) certifyMember(
+	command *cobra.Command, federation *enrolment.Federation, asn uint32, certify func(enrolment.ResourceChange) error,
+) error {
+	prefixes, prefixErr := collectPrefixes(r.prefixTexts, r.prefixPath)
+	additionalASNs, asnErr := parseAdditionalASNs(r.asnTexts)
+	member, memberErr := federation.GetMember(asn)
+	if err := errors.Join(prefixErr, asnErr, memberErr); err != nil {
+		return err
+	}
+	change := enrolment.ResourceChange{Prefixes: &prefixes, AdditionalASNs: &additionalASNs, MayReplace: r.replace}
+	if r.replace && !command.Flags().Changed("prefix") && r.prefixPath == "" {
+		change.Prefixes, prefixes = nil, member.Enrolment.Prefixes.Value
+	}
+	if r.replace && !command.Flags().Changed("additional-asn") {
+		change.AdditionalASNs = nil
+		additionalASNs = slices.DeleteFunc(slices.Clone(member.Enrolment.ASNs.Value), func(held uint32) bool { return held == asn })
+		if len(additionalASNs) > 0 {
+			command.PrintErrf("AS%d keeps its additional ASNs %v; --additional-asn \"\" removes them.\n", asn, additionalASNs)
+		}
+	}
+	warnings := federation.ReviewResources(asn, prefixes, additionalASNs)
+	if err := certify(change); err != nil {
+		return err
+	}
+	printWarnings(command, warnings...)
+	return nil
 }
 
 func printWarnings(command *cobra.Command, warnings ...string) {

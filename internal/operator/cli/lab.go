@@ -87,6 +87,7 @@ func newLabInitCommand() *cobra.Command {
 	flags.BoolVar(&issueROAs, "roas", false, "issue ROAs (default: up to 100 routers and 20,000 prefixes)")
 	flags.BoolVar(&options.Direct, "direct", false, "leave BGP links without proxies, for benchmarks; rules out faults on them")
 	flags.BoolVar(&options.RouteReflectors, "route-reflectors", false, "give each network two route reflectors instead of a full iBGP mesh")
+	flags.BoolVar(&options.HostedCAs, "hosted-cas", false, "run the members' CAs in one process of the federation")
 	flags.BoolVar(&options.DialCAs, "dial-cas", false, "make signing routers connect to their CAs, as joined routers do")
 	flags.BoolVar(&options.StandbyCAs, "standby-cas", false, "give each member a standby CA")
 	flags.DurationVar(&options.HoldTime, "hold-time", 0, "BGP hold time (default: from the cycle and the size of the lab)")
@@ -131,7 +132,8 @@ func printCreatedLab(command *cobra.Command, m *inventory.Inventory) error {
 	return printResult(command, result, func(output *textOutput) {
 		output.addLine("Created %s: %d networks, %d routers (%d signing), %d prefixes.",
 			m.Directory, len(m.Networks), routerCount, signingRouterCount, m.PrefixCount)
-		output.addLine("'pathseal lab up' will start %d processes, which need about %s of memory.", len(m.Nodes), lab.FormatBytes(estimate))
+		output.addLine("'pathseal lab up' will start %d processes, which need about %s of memory.",
+			len(m.FilterNodes(func(node *inventory.Node) bool { return node.HostedBy == "" })), lab.FormatBytes(estimate))
 	})
 }
 

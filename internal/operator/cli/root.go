@@ -37,7 +37,7 @@ func newRootCommand() *cobra.Command {
 			newBenchPeersCommand(), newBenchCustomersCommand(), newBenchEmergencyCommand(), newBenchFailuresCommand(),
 			newBenchRouteServerCommand(),
 			newBenchControlCommand()))
-	addSection(root, "Operation", newRolloverCommand(), newKeyCommand(), newScheduleCommand(), newRouteCommand(),
+	addSection(root, "Operation", newRolloverCommand(), newKeyCommand(), newScheduleCommand(), newROACommand(), newRouteCommand(),
 		newPeerCommand(), newViewCommand(), newHealthCommand(), newDashboardCommand())
 	addSection(root, "Daemons", newGroupCommand("router", "Run a BGP router", newRunCommand(router.Run)),
 		newCacheCommand(), newCACommand(), newRepoCommand())

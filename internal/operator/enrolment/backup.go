@@ -20,6 +20,7 @@ const (
 	// interrupted backup cannot be restored.
 	rpkiBackupName   = "rpki.json"
 	configBackupName = "ca.toml"
+	trustBackupName  = "trust.pem"
 )
 
 // listBackupFiles maps each name in a backup, other than rpkiBackupName, to its original path.
@@ -29,7 +30,7 @@ func listBackupFiles(configPath string, settings *ca.Config) map[string]string {
 		configBackupName:           configPath,
 		identity.AuthorityFileName: filepath.Join(directory, identity.AuthorityFileName),
 		ca.TALFileName:             filepath.Join(directory, ca.TALFileName),
-		"trust.pem":                tlsauthority.GetTrustFile(directory),
+		trustBackupName:            tlsauthority.GetTrustFile(directory),
 		"roas.txt":                 settings.ROAFile.String(),
 		"events.jsonl":             settings.EventLogFile.String(),
 		"tls-ca.pem":               settings.TLS.CAFile.String(),
@@ -44,6 +45,10 @@ func BackUpCA(configPath, backupDirectory string, recipients ...age.Recipient) e
 	settings, err := ca.LoadConfig(configPath)
 	if err != nil {
 		return err
+	}
+	if settings.HostedDirectory != "" {
+		return config.InputErrorf("%s hosts members' CAs: copy %s, or run 'federation export' for one member",
+			configPath, settings.HostedDirectory)
 	}
 	if entries, _ := os.ReadDir(backupDirectory); len(entries) > 0 {
 		return config.InputErrorf("%s is not empty: each backup needs a new directory", backupDirectory)
@@ -78,15 +83,9 @@ func BackUpCA(configPath, backupDirectory string, recipients ...age.Recipient) e
 // RestoreCA creates configPath and the files that it names from a backup, which one of identities
 // decrypts if it is encrypted. It replaces no existing file.
 func RestoreCA(configPath, backupDirectory string, identities ...age.Identity) error {
-	backup, err := openArchive(filepath.Join(backupDirectory, archiveName), identities)
-	if errors.Is(err, fs.ErrNotExist) {
-		backup = os.DirFS(backupDirectory)
-	} else if err != nil {
-		return err
-	}
-	rpkiBackup, err := fs.ReadFile(backup, rpkiBackupName)
+	backup, rpkiBackup, err := openBackup(backupDirectory, identities)
 	if err != nil {
-		return config.InputErrorf("%s is not a complete CA backup: %w", backupDirectory, err)
+		return err
 	}
 	_, err = os.Lstat(configPath)
 	isConfigMissing := errors.Is(err, fs.ErrNotExist)

@@ -347,8 +347,7 @@ func isRepeatable(request any) bool {
 func (f *Fleet) FindStandbyCA(ctx context.Context, name string) (*Endpoint, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	isCA := func(node identity.Identity) bool { return node.Role == identity.RoleCA }
-	standbys, err := Query(ctx, f, isCA, func(endpoint *Endpoint) ([]*Endpoint, error) {
+	standbys, err := Query(ctx, f, HasLease, func(endpoint *Endpoint) ([]*Endpoint, error) {
 		var status api.LeaseStatus
 		if !slices.Contains([]string{"", endpoint.GetIdentity().Name, endpoint.Address}, name) {
 			return nil, nil

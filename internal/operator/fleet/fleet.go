@@ -75,7 +75,8 @@ func OpenNodes(source string, nodes []Node, closeClients func(), timeout time.Du
 	return fleet
 }
 
-// OpenServers returns the daemons at servers, each "https://host:port" or "host:port".
+// OpenServers returns the daemons at servers, each "https://host:port" or "host:port". At a process that hosts CAs, that is the CA of
+// the credentials' network, and "AS64500@host:port" is that of AS64500.
 func OpenServers(servers []string, credentials *identity.Credentials, timeout time.Duration) (*Fleet, error) {
 	var clients []*httpapi.Client
 	fleet := OpenNodes("the --server list", nil, func() {
@@ -90,21 +91,34 @@ func OpenServers(servers []string, credentials *identity.Credentials, timeout ti
 	}
 	listed := map[string]bool{}
 	for _, server := range servers {
-		address := strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(server), "https://"), "/")
-		if daemon.ValidateAddress("server", address) != nil {
-			return nil, config.InputErrorf("invalid server %q: expected https://host:port or host:port", server)
+		qualified := strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(server), "https://"), "/")
+		asn, address := splitServerNetwork(qualified)
+		if daemon.ValidateAddress("server", address) != nil || strings.Contains(address, "@") {
+			return nil, config.InputErrorf("invalid server %q: expected https://host:port or host:port, or ASNUMBER@host:port", server)
 		}
-		if !listed[address] {
-			listed[address] = true
+		if !listed[qualified] {
+			listed[qualified] = true
 			endpoint := &Endpoint{Address: address, timeout: timeout, trust: fleet.trust}
 			client := httpapi.NewClient(credentials,
 				func(server identity.Identity) bool { return endpoint.acceptServer(server, credentials.Identity()) })
+			if asn = cmp.Or(asn, fleet.operatorASN); asn != identity.FederationASN {
+				client.GetTransport().TLSClientConfig.ServerName = identity.FormatServerName(asn)
+			}
 			endpoint.getClient = func() (*httpapi.Client, error) { return client, nil }
 			fleet.Endpoints = append(fleet.Endpoints, endpoint)
 			clients = append(clients, client)
 		}
 	}
 	return fleet, nil
+}
+
+// splitServerNetwork returns 0 and server unless that starts with a network.
+func splitServerNetwork(server string) (asn uint32, address string) {
+	network, address, _ := strings.Cut(server, "@")
+	if number, _ := strconv.ParseUint(strings.TrimPrefix(strings.ToUpper(network), "AS"), 10, 32); number != 0 && address != "" {
+		return uint32(number), address
+	}
+	return 0, server
 }
 
 // Close closes the idle connections, and saves the known replicas.
@@ -119,6 +133,11 @@ func (f *Fleet) Close() {
 // IsMemberCA reports whether node is a CA that manages routers.
 func IsMemberCA(node identity.Identity) bool {
 	return node.Role == identity.RoleCA && !node.IsFederation()
+}
+
+// HasLease reports whether node is active or a standby: a CA, or a process that hosts CAs.
+func HasLease(node identity.Identity) bool {
+	return node.Role == identity.RoleCA || node.Role == identity.RoleHostedCA
 }
 
 // Query calls fetch concurrently for each daemon that include selects, and
@@ -279,4 +298,16 @@ func matchListItem[T any](path string, match func(T) bool) matchFunc {
 
 func (f *Fleet) newUnknownRouterError(name string) error {
 	return config.InputErrorf("no router named %q in %s", name, f.source)
+}
+
+// FindMemberCA returns the active CA of network asn. With asn 0, that is the network of the credentials or of the only member's CA.
+func (f *Fleet) FindMemberCA(ctx context.Context, asn uint32) (*Endpoint, error) {
+	if asn = cmp.Or(asn, f.operatorASN); asn != identity.FederationASN {
+		return f.FindActiveCA(ctx, asn)
+	}
+	if f.nodes != nil {
+		return nil, config.InputErrorf("%s has several members: select one with --asn", f.source)
+	}
+	matchAny := func(context.Context, *Endpoint) (bool, error) { return true, nil }
+	return f.findActiveCA(ctx, config.InputErrorf("no member's CA in %s", f.source), IsMemberCA, matchAny)
 }

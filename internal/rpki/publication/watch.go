@@ -74,8 +74,8 @@ func (w *Watch) GetLedgerPosition() uint64 {
 	return w.ledgerPosition
 }
 
-// Run polls until ctx ends, with requests of at most wait. applyTrust is called with each new api.Trust.Hash, until it succeeds.
-func (w *Watch) Run(ctx context.Context, wait time.Duration, applyTrust func(context.Context) error) {
+// Run polls until ctx ends, with requests of at most wait. It passes each response to apply, and polls again at once if that fails.
+func (w *Watch) Run(ctx context.Context, wait time.Duration, apply func(context.Context, api.MemberChanges) error) {
 	backOff := retry.NewBackOff(min(wait, time.Second))
 	request := api.MemberWatch{}
 	var clockOffset time.Duration
@@ -100,11 +100,11 @@ func (w *Watch) Run(ctx context.Context, wait time.Duration, applyTrust func(con
 		}
 		w.applyChanges(members, changes, isClockStepped)
 		request.LedgerPosition, request.WaitSeconds = changes.LedgerPosition, wait.Seconds()
-		if changes.TrustHash != request.TrustHash && applyTrust(ctx) != nil {
+		if apply(ctx, changes) != nil {
 			clock.Sleep(ctx, backOff.NextBackOff())
 			continue
 		}
-		request.TrustHash = changes.TrustHash
+		request.TrustHash, request.HostingLease = changes.TrustHash, changes.HostingLease
 		backOff.Reset()
 		clock.Sleep(ctx, minWatchInterval-time.Since(startedAt))
 	}

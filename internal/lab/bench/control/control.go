@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/lab"
 	"pathseal.example/pathseal/internal/lab/bench/storm"
 	"pathseal.example/pathseal/internal/lab/inventory"
@@ -37,6 +38,8 @@ type Options struct {
 	Skipped []string
 	// ProfileDirectory, if set, gets CPU and heap profiles.
 	ProfileDirectory string
+	// HostedCAs makes every network a member whose routers sign, and whose CA is hosted.
+	HostedCAs bool
 	// Force skips the memory check.
 	Force bool
 }
@@ -62,6 +65,7 @@ type Result struct {
 	// Footprints is taken after Emergency.
 	Footprints map[Group]Footprint `json:"footprints"`
 	Restarts   Restarts            `json:"restarts,omitzero"`
+	Hosting    *Hosting            `json:"hosting,omitempty"`
 }
 
 // Rollovers describes the rollovers of one kind.
@@ -115,6 +119,7 @@ func Run(ctx context.Context, options Options, reporter *progress.Reporter) (*Re
 		// Each network needs a prefix for its certificate, and 10,000 gives one to each of the largest preset.
 		TopologyOptions: lab.TopologyOptions{Preset: "continental", Scale: &options.Scale, Seed: options.Seed, PrefixCount: 10_000},
 		Cycle:           daemon.DefaultCycle, Push: true, ROAs: new(false), Lightweight: true,
+		HostedCAs: options.HostedCAs, StandbyCAs: options.HostedCAs, AllSigning: options.HostedCAs,
 	}
 	upOptions := lab.UpOptions{Force: options.Force, Prepare: func(m *inventory.Inventory) (err error) {
 		if options.HistoryYears > 0 {
@@ -136,6 +141,9 @@ func (b *benchmark) runPhases(ctx context.Context) (err error) {
 	if err := b.waitForConvergence(ctx); err != nil {
 		return err
 	}
+	if b.options.HostedCAs {
+		clock.Sleep(ctx, connectionIdleDuration)
+	}
 	if result.Idle, err = b.measureIdleCosts(ctx); err != nil {
 		return err
 	}
@@ -148,7 +156,11 @@ func (b *benchmark) runPhases(ctx context.Context) (err error) {
 	if result.Footprints, err = b.readFootprints(ctx); err != nil {
 		return err
 	}
-	if !slices.Contains(b.options.Skipped, phaseRestarts) {
+	if b.options.HostedCAs {
+		if err := b.measureHosting(ctx); err != nil {
+			return err
+		}
+	} else if !slices.Contains(b.options.Skipped, phaseRestarts) {
 		if err := b.measureRestarts(ctx); err != nil {
 			return err
 		}

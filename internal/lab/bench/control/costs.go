@@ -19,11 +19,16 @@ type Group string
 // Groups lists every Group.
 var Groups = []Group{groupLeader, groupFollower, groupFederationCache, groupTrustAnchor, "cache", "ca", "router"}
 
+// HostingGroups replace the group "ca" with Options.HostedCAs.
+var HostingGroups = []Group{groupHosting, groupHostingStandby}
+
 const (
 	groupLeader          Group = "leader"
 	groupFollower        Group = "follower"
 	groupFederationCache Group = "federation_cache"
 	groupTrustAnchor     Group = "trust_anchor"
+	groupHosting         Group = "hosted_cas"
+	groupHostingStandby  Group = "hosted_standby"
 )
 
 // Costs holds the Cost of each Group.
@@ -73,6 +78,10 @@ func (b *benchmark) listGroups(leaderName string) map[Group][]*inventory.Node {
 			group = groupFollower
 		case node.ID == inventory.TrustAnchorID:
 			group = groupTrustAnchor
+		case node.Role == identity.RoleHostedCA && node.Standby:
+			group = groupHostingStandby
+		case node.Role == identity.RoleHostedCA:
+			group = groupHosting
 		case node.ASN == identity.FederationASN:
 			group = groupFederationCache
 		}

@@ -1,0 +1,314 @@
+package enrolment
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"filippo.io/age"
+
+	"pathseal.example/pathseal/internal/authority/federation"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/hosting"
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// stagingDirectoryName, in the federation's directory, holds a member's keys until a hosting process has them.
+const stagingDirectoryName = "staging"
+
+// Hosts is the federation's access to the processes that host members' CAs. Close releases it.
+type Hosts struct {
+	federation *Federation
+	client     *httpapi.Client
+	// Addresses lists the processes that have answered, and Members what the first active one, or else the first one, has said.
+	Addresses []string
+	Members   []api.HostedMember
+	// Unreachable has an error for each other address.
+	Unreachable []error
+}
+
+// OpenHosts fails unless a hosting process answers at one of addresses.
+func (f *Federation) OpenHosts(ctx context.Context, addresses []string) (*Hosts, error) {
+	root, err := identity.LoadAuthority(f.directory)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := root.IssueCredentials(identity.RoleOperator, "federation-command")
+	if err != nil {
+		return nil, err
+	}
+	h := &Hosts{federation: f, client: httpapi.NewClient(credentials, identity.AcceptRole(identity.FederationASN, identity.RoleHostedCA))}
+	for _, address := range addresses {
+		if err := daemon.ValidateAddress("--server", address); err != nil {
+			return nil, &config.InputError{Err: err}
+		}
+		var status api.LeaseStatus
+		if err := h.sendRequest(ctx, connectTimeout, http.MethodGet, address+api.PathLease, nil, &status); err != nil {
+			h.Unreachable = append(h.Unreachable, fmt.Errorf("no hosting process answers at %s: %w", address, err))
+		} else if status.State == api.LeaseActive {
+			h.Addresses = slices.Insert(h.Addresses, 0, address)
+		} else {
+			h.Addresses = append(h.Addresses, address)
+		}
+	}
+	if len(h.Addresses) == 0 {
+		return nil, errors.Join(h.Unreachable...)
+	}
+	return h, h.readMembers(ctx)
+}
+
+// Close closes the idle connections.
+func (h *Hosts) Close() { h.client.Close() }
+
+func (h *Hosts) sendRequest(ctx context.Context, timeout time.Duration, method, url string, input, output any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return h.client.Do(ctx, method, url, input, output)
+}
+
+func (h *Hosts) readMembers(ctx context.Context) error {
+	h.Members = nil
+	return h.sendRequest(ctx, commitTimeout, http.MethodGet, h.Addresses[0]+api.PathHostedMembers, nil, &h.Members)
+}
+
+func (h *Hosts) findMember(asn uint32) (member api.HostedMember) {
+	if index := slices.IndexFunc(h.Members, func(member api.HostedMember) bool { return member.ASN == asn }); index >= 0 {
+		return h.Members[index]
+	}
+	return member
+}
+
+// fetchFiles returns the latest files of member asn at any process. They are empty if it is not hosted.
+func (h *Hosts) fetchFiles(ctx context.Context, asn uint32) (latest api.HostedFiles, err error) {
+	for _, address := range h.Addresses {
+		var files api.HostedFiles
+		url := fmt.Sprint(address, api.PathHostedMembers, "/", asn)
+		if err := h.sendRequest(ctx, commitTimeout, http.MethodPost, url, nil, &files); err != nil {
+			return latest, fmt.Errorf("%s: %w", address, err)
+		}
+		if cmp.Or(cmp.Compare(files.Version, latest.Version), files.ModifiedAt.Compare(latest.ModifiedAt)) > 0 {
+			latest = files
+		}
+	}
+	return latest, nil
+}
+
+// storeFiles gives files, as the successor of previousVersion, to every process that has answered.
+func (h *Hosts) storeFiles(ctx context.Context, files api.HostedFiles, previousVersion uint64) error {
+	files.Version = max(previousVersion+1, uint64(time.Now().UnixMilli()))
+	for _, address := range h.Addresses {
+		if err := h.sendRequest(ctx, commitTimeout, http.MethodPost, address+api.PathHostedMembers, files, nil); err != nil {
+			return fmt.Errorf("%s has not stored the change; repeat the command: %w", address, err)
+		}
+	}
+	return nil
+}
+
+// updateMember lets prepare complete the member's authority directory, and uploads that. previous is what the processes have.
+// After a failure the directory remains, because it may have the only copy of keys that are certified.
+func (h *Hosts) updateMember(ctx context.Context, asn uint32, prepare func(directory string, previous api.HostedFiles) error) error {
+	staging := filepath.Join(h.federation.directory, stagingDirectoryName)
+	lock, err := tlsauthority.WaitForLock(ctx, durable.LockDirectory, staging)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	directory := filepath.Join(staging, ca.FormatMemberDirectoryName(asn))
+	previous, err := h.fetchFiles(ctx, asn)
+	if err != nil {
+		return err
+	}
+	if err := prepare(directory, previous); err != nil {
+		return err
+	}
+	files, err := hosting.ReadFiles(directory, asn)
+	if err == nil {
+		err = h.storeFiles(ctx, files, previous.Version)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(directory), h.waitForStart(ctx, asn))
+}
+
+// waitForStart returns once the member's CA answers requests.
+func (h *Hosts) waitForStart(ctx context.Context, asn uint32) error {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	for delay := confirmationPollInterval; ; delay = min(2*delay, time.Second) {
+		err := h.readMembers(ctx)
+		member := h.findMember(asn)
+		if member.Ready {
+			return nil
+		}
+		if !clock.Sleep(ctx, delay) {
+			return fmt.Errorf("AS%d is hosted, but its CA at %s is not ready after %s: state %q, alarms %v: %w", asn, h.Addresses[0],
+				commitTimeout, member.State, member.Alarms, cmp.Or(err, errors.New(cmp.Or(member.Error, "no error"))))
+		}
+	}
+}
+
+// HostMember certifies member asn with keys that the hosting processes hold, and creates those unless they exist.
+func (h *Hosts) HostMember(ctx context.Context, asn uint32, change ResourceChange) error {
+	return h.updateMember(ctx, asn, func(directory string, previous api.HostedFiles) (err error) {
+		member, err := h.federation.GetMember(asn)
+		if err != nil {
+			return err
+		}
+		if member.IsCertified() && h.checkEnrolment(directory, asn) != nil {
+			defer removeOnError(directory, &err) // The processes still have the keys.
+			if len(previous.Files) > 0 {
+				if err := hosting.WriteFiles(ctx, directory, previous); err != nil {
+					return err
+				}
+			}
+			if h.checkEnrolment(directory, asn) != nil {
+				return config.InputErrorf("AS%d is a member whose keys these processes lack: give its backup with --backup, or revoke it first", asn)
+			}
+		}
+		exchange := Exchange{
+			ASN: asn, RequestPath: filepath.Join(directory, "request.json"), ResponsePath: filepath.Join(directory, "response.json"),
+		}
+		if err := durable.CreateDirectory(directory, 0o700); err != nil {
+			return err
+		}
+		if err := WriteRequest(directory, exchange.RequestPath, asn, ""); err != nil {
+			return err
+		}
+		if err := h.federation.CertifyMember(ctx, exchange, change); err != nil {
+			return err
+		}
+		return InstallResponse(directory, exchange.ResponsePath)
+	})
+}
+
+func removeOnError(directory string, err *error) {
+	if *err != nil {
+		_ = os.RemoveAll(directory) // The next command replaces what remains.
+	}
+}
+
+// checkEnrolment returns an error unless directory has the TLS authority that the federation certifies for member asn.
+func (h *Hosts) checkEnrolment(directory string, asn uint32) error {
+	member, err := h.federation.GetMember(asn)
+	if err != nil {
+		return err
+	}
+	authority, err := identity.LoadAuthority(directory)
+	if err != nil {
+		return err
+	}
+	request, err := authority.CreateRequest()
+	if err != nil {
+		return err
+	}
+	digest, err := identity.ComputeRequestKeyDigest(request)
+	isCurrent := len(member.TLSKeys) == 0 ||
+		slices.ContainsFunc(member.TLSKeys, func(key federation.TLSKey) bool { return slices.Equal(key, digest) })
+	if err == nil && (!member.IsCertified() || !isCurrent || member.IsTLSKeyRevoked(digest)) {
+		return config.InputErrorf("the TLS authority is not that of the current enrolment of AS%d", asn)
+	}
+	return err
+}
+
+func describeStagedCA(directory string, asn uint32) *ca.Config {
+	return &ca.Config{
+		Common: daemon.Common{DataDirectory: config.Path(directory)}, ASN: asn, KeyFile: config.Path(filepath.Join(directory, ca.KeyFileName)),
+		CertificateFile: config.Path(filepath.Join(directory, ca.CertificateFileName)),
+	}
+}
+
+// ImportMember gives the hosting processes the keys in a backup of the CA of member asn. They run a standby until it gets the lease.
+func (h *Hosts) ImportMember(ctx context.Context, asn uint32, backupDirectory string, identities ...age.Identity) error {
+	backup, rpkiBackup, err := openBackup(backupDirectory, identities)
+	if err != nil {
+		return err
+	}
+	return h.updateMember(ctx, asn, func(directory string, _ api.HostedFiles) (err error) {
+		if err := os.RemoveAll(directory); err != nil {
+			return err
+		}
+		defer removeOnError(directory, &err) // The backup still has the keys.
+		if err := ca.RestoreBackup(describeStagedCA(directory, asn), backupDirectory, rpkiBackup); err != nil {
+			return err
+		}
+		err = errors.Join(restoreMissingFile(backup, identity.AuthorityFileName, filepath.Join(directory, identity.AuthorityFileName)),
+			restoreMissingFile(os.DirFS(h.federation.directory), ca.TALFileName, filepath.Join(directory, ca.TALFileName)))
+		if err = cmp.Or(err, h.checkEnrolment(directory, asn)); err != nil {
+			return config.NewFileError(backupDirectory, err)
+		}
+		return nil
+	})
+}
+
+// ExportMember writes the keys of hosted member asn as an encrypted backup without a configuration.
+func (h *Hosts) ExportMember(ctx context.Context, asn uint32, backupDirectory string, recipients ...age.Recipient) error {
+	if entries, _ := os.ReadDir(backupDirectory); len(entries) > 0 {
+		return config.InputErrorf("%s is not empty: each backup needs a new directory", backupDirectory)
+	}
+	files, err := h.fetchFiles(ctx, asn)
+	if err != nil {
+		return err
+	} else if len(files.Files) == 0 {
+		return config.InputErrorf("AS%d is not hosted", asn)
+	}
+	directory, err := os.MkdirTemp(h.federation.directory, stagingDirectoryName)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(directory) }()
+	if err := hosting.WriteFiles(ctx, directory, files); err != nil {
+		return err
+	}
+	rpkiBackup, backupErr := ca.EncodeBackup(describeStagedCA(directory, asn))
+	authority, authorityErr := identity.LoadAuthority(directory)
+	if err := errors.Join(backupErr, authorityErr); err != nil {
+		return err
+	}
+	return writeArchive(filepath.Join(backupDirectory, archiveName), map[string][]byte{
+		rpkiBackupName: rpkiBackup, trustBackupName: authority.RootPEM(),
+		identity.AuthorityFileName: files.Files[identity.AuthorityFileName], ca.TALFileName: files.Files[ca.TALFileName],
+	}, recipients)
+}
+
+// ReleaseMember makes the hosting processes delete the keys of member asn, if it is revoked or its own CA holds the lease.
+func (h *Hosts) ReleaseMember(ctx context.Context, asn uint32) error {
+	switch member := h.findMember(asn); {
+	case member.Version == 0:
+		return config.InputErrorf("AS%d is not hosted", asn)
+	case member.State == api.HostedReleased, member.State == api.HostedRevoked, member.State == api.LeaseStandby && member.Error == "":
+		return h.storeFiles(ctx, api.HostedFiles{ASN: asn}, member.Version)
+	default:
+		return fmt.Errorf("nothing was deleted, because no CA of AS%d itself is known to hold its lease: the hosted CA at %s is %s; "+
+			"the member must run 'ca takeover' first", asn, h.Addresses[0], member.State)
+	}
+}
+
+// openBackup returns the files of a result of BackUpCA, and its rpkiBackupName.
+func openBackup(backupDirectory string, identities []age.Identity) (fs.FS, []byte, error) {
+	backup, err := openArchive(filepath.Join(backupDirectory, archiveName), identities)
+	if errors.Is(err, fs.ErrNotExist) {
+		backup = os.DirFS(backupDirectory)
+	} else if err != nil {
+		return nil, nil, err
+	}
+	rpkiBackup, err := fs.ReadFile(backup, rpkiBackupName)
+	if err != nil {
+		return nil, nil, config.InputErrorf("%s is not a complete CA backup: %w", backupDirectory, err)
+	}
+	return backup, rpkiBackup, nil
+}
