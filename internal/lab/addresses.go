@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"pathseal.example/pathseal/internal/base/host"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/config"
 )
 
@@ -111,7 +112,7 @@ func (a *portAllocator) allocateAddress(host string) string {
 	for endOffset := a.offset + size; a.offset < endOffset && !a.isExhausted; {
 		address := net.JoinHostPort(host, strconv.Itoa(int(a.ports.First)+a.offset%size))
 		a.offset++
-		if a.isTried[address] {
+		if a.isTried[address] || strings.HasSuffix(address, ":"+inventory.BFDPort) { // A BFD relay listens on its proxy's port.
 			continue
 		}
 		a.isTried[address] = true

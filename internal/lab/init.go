@@ -52,6 +52,9 @@ func Init(ctx context.Context, directory string, options InitOptions, reporter *
 		return nil, err
 	}
 	p, err := newPlan(directory, shape, options)
+	if err == nil && options.BFD {
+		err = p.addBFD()
+	}
 	if err != nil {
 		return nil, err
 	}

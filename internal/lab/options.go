@@ -68,6 +68,8 @@ type InitOptions struct {
 	Ports           PortRange
 	// Direct leaves BGP links without proxies, which rules out faults on them.
 	Direct bool
+	// BFD runs BFD on every BGP link, through the proxies.
+	BFD bool
 	// Lightweight leaves out the legacy routers, and makes the nodes of all but two networks lightweight: see inventory.Node.
 	Lightweight bool
 }
@@ -79,6 +81,8 @@ func (o *InitOptions) validateSettings() error {
 	switch {
 	case o.DialCAs && o.Lightweight:
 		return config.InputErrorf("lightweight routers cannot dial their CAs")
+	case o.BFD && (o.Direct || o.Lightweight):
+		return config.InputErrorf("--bfd requires the proxies of the BGP links, so it cannot be combined with --direct")
 	case o.Cycle < minCycle:
 		return config.InputErrorf("--cycle %s is below the minimum of %s", o.Cycle, minCycle)
 	case o.HoldTime != 0 && (o.HoldTime < 3*time.Second || o.HoldTime > time.Hour):

@@ -43,6 +43,8 @@ type Inventory struct {
 	// HoldTime and RestartTime are the BGP timers of every router.
 	HoldTime    config.Duration `json:"hold_time"`
 	RestartTime config.Duration `json:"restart_time"`
+	// BFD means that every BGP session has it.
+	BFD bool `json:"bfd,omitempty"`
 	// ROAs reports whether the networks that have a CA issue ROAs for their prefixes.
 	ROAs bool `json:"roas"`
 	// SampleOneIn is the rate at which routers record prefixes with their signatures.
@@ -104,6 +106,7 @@ const (
 	KindActivation  ConnectionKind = "activation"  // CA to router
 	KindRaft        ConnectionKind = "raft"        // replica to replica
 	KindRelay       ConnectionKind = "relay"       // the relay messages within a BGP connection
+	KindInbound     ConnectionKind = "inbound"     // the part of a BGP connection with BFD on its listener's host
 )
 
 // Connection is a TCP proxy between two nodes, given by ID. The supervisor of Source runs it.
@@ -116,6 +119,18 @@ type Connection struct {
 	Target string `json:"target"`
 	// SourceIP is the address from which the proxy dials Target. If empty, the kernel chooses it.
 	SourceIP string `json:"source_ip,omitempty"`
+	// BFD is set if the proxy also relays BFD.
+	BFD *BFDRelay `json:"bfd,omitempty"`
+}
+
+// BFDPort is the UDP port of single-hop BFD.
+const BFDPort = "3784"
+
+// BFDRelay holds UDP addresses. Datagrams to Listen go from Source, which may be empty, to Target, and replies go back.
+type BFDRelay struct {
+	Listen string `json:"listen"`
+	Source string `json:"source,omitempty"`
+	Target string `json:"target"`
 }
 
 // GetRelay returns the connection that stands for the relay messages of a BGP connection, which can be blocked alone.

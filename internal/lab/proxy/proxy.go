@@ -54,13 +54,18 @@ func Listen(connections []inventory.Connection) (*Set, error) {
 	var listenConfig net.ListenConfig
 	listenConfig.SetMultipathTCP(false)
 	for _, connection := range connections {
+		p := &proxy{target: connection.Target}
 		listener, err := host.ListenWithConfig(ctx, &listenConfig, connection.Listen)
+		if err == nil {
+			context.AfterFunc(ctx, func() { _ = listener.Close() })
+		}
+		if err == nil && connection.BFD != nil {
+			err = set.relayBFD(ctx, p, connection.BFD)
+		}
 		if err != nil {
 			set.Close()
 			return nil, fmt.Errorf("proxy from %s to %s: %w", connection.Source, connection.Destination, err)
 		}
-		context.AfterFunc(ctx, func() { _ = listener.Close() })
-		p := &proxy{target: connection.Target}
 		p.dialer = net.Dialer{Timeout: dialTimeout}
 		if connection.SourceIP != "" {
 			p.dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(connection.SourceIP)}

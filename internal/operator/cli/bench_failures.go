@@ -44,10 +44,11 @@ func newBenchFailuresCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", 4*time.Minute, "period in which the rollovers are requested")
 	flags.BoolVar(&options.IsFederationWide, "federation-wide", false, "time one federation-wide emergency instead of the rollovers")
 	flags.BoolVar(&options.IsWithoutFaults, "no-faults", false, "measure the same workload while no node has failed")
+	flags.BoolVar(&options.BFD, "bfd", false, "run BFD on every BGP link, and fail routers' hosts instead of their processes")
 	command.MarkFlagsMutuallyExclusive("federation-wide", "rollovers")
 	flags.BoolVar(&options.Force, "force", false, "start even if the memory estimate exceeds the available memory")
 	flags.StringVar(&labDirectory, "lab", "", "use the started lab in `DIR`, which may span several hosts, instead of a temporary one")
-	for _, name := range []string{"signature-format", "max-set-size"} {
+	for _, name := range []string{"signature-format", "max-set-size", "bfd"} {
 		command.MarkFlagsMutuallyExclusive("lab", name)
 	}
 	return command

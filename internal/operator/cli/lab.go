@@ -86,6 +86,7 @@ func newLabInitCommand() *cobra.Command {
 	flags.Var(&options.Ports, "ports", "range of the TCP ports that the lab listens on")
 	flags.BoolVar(&issueROAs, "roas", false, "issue ROAs (default: up to 100 routers and 20,000 prefixes)")
 	flags.BoolVar(&options.Direct, "direct", false, "leave BGP links without proxies, for benchmarks; rules out faults on them")
+	flags.BoolVar(&options.BFD, "bfd", false, "run BFD on every BGP link")
 	flags.BoolVar(&options.RouteReflectors, "route-reflectors", false, "give each network two route reflectors instead of a full iBGP mesh")
 	flags.BoolVar(&options.HostedCAs, "hosted-cas", false, "run the members' CAs in one process of the federation")
 	flags.BoolVar(&options.DialCAs, "dial-cas", false, "make signing routers connect to their CAs, as joined routers do")

@@ -29,6 +29,8 @@ type Options struct {
 	// IsFederationWide replaces the rollovers with one federation-wide emergency.
 	IsFederationWide bool
 	IsWithoutFaults  bool
+	// BFD applies to the temporary lab.
+	BFD bool
 	// Force skips the memory check.
 	Force bool
 }
@@ -44,6 +46,7 @@ type Result struct {
 
 	Seed        uint64        `json:"seed"`
 	RouterCount int           `json:"router_count"`
+	BFD         bool          `json:"bfd,omitempty"`
 	FaultCount  int           `json:"fault_count"`
 	Audit       *audit.Report `json:"audit"`
 }
@@ -59,7 +62,7 @@ type Summary struct {
 func Run(ctx context.Context, options Options, reporter *progress.Reporter) (result *Result, err error) {
 	initOptions := lab.InitOptions{
 		TopologyOptions: lab.TopologyOptions{Preset: "regional", Seed: options.Seed},
-		FormatOptions:   options.FormatOptions, Cycle: daemon.DefaultCycle, Push: true,
+		FormatOptions:   options.FormatOptions, Cycle: daemon.DefaultCycle, Push: true, BFD: options.BFD,
 	}
 	err = lab.RunTemporary(ctx, initOptions, lab.UpOptions{Force: options.Force}, reporter, func(m *inventory.Inventory) (err error) {
 		result, err = RunOnLab(ctx, m, options, reporter)
@@ -99,7 +102,7 @@ func RunOnLab(ctx context.Context, m *inventory.Inventory, options Options, repo
 	})
 	result := &Result{
 		Passed: report.Passed, Scheduled: summarizeRollovers(rollovers, false), Emergency: summarizeRollovers(rollovers, true),
-		Seed: options.Seed, RouterCount: len(m.ListNodes(identity.RoleRouter)), FaultCount: faultCount, Audit: report,
+		Seed: options.Seed, BFD: m.BFD, RouterCount: len(m.ListNodes(identity.RoleRouter)), FaultCount: faultCount, Audit: report,
 	}
 	if options.IsFederationWide {
 		result.FederationWide, err = summarizeOrder(ctx, m, events.Events)

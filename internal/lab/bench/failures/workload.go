@@ -92,11 +92,13 @@ func (w *workload) addFaults(isRolling map[uint32]bool) {
 	routers := listRole(identity.RoleRouter, false)
 	w.random.Shuffle(len(routers), func(x, y int) { routers[x], routers[y] = routers[y], routers[x] })
 	third, routerCount := len(routers)/3, countShare(failedRouterShare/3, len(m.ListNodes(identity.RoleRouter)))
-	w.addStandingFault(routers[:third], routerCount, false, crashNode)
+	stopRouter, hangRouter := crashNode, func(id string) scenario.Event { return scenario.Event{Type: scenario.TypePause, Node: id} }
+	if m.BFD { // It detects the failure of a host or link. That of a process is left to graceful restart and the hold timer.
+		stopRouter, hangRouter = isolateNode(scenario.ScopeAll), isolateNode(scenario.ScopeAll)
+	}
+	w.addStandingFault(routers[:third], routerCount, false, stopRouter)
 	w.addStandingFault(routers[third:2*third], routerCount, true, crashNode)
-	w.addStandingFault(routers[2*third:], routerCount, false, func(id string) scenario.Event {
-		return scenario.Event{Type: scenario.TypePause, Node: id}
-	})
+	w.addStandingFault(routers[2*third:], routerCount, false, hangRouter)
 
 	signers := listIDs(func(node *inventory.Node) bool { return node.Signing })
 	w.addStandingFault(signers, countShare(routerWithoutCacheShare, len(signers)), false, isolateNode(scenario.ScopeCacheRouter))
@@ -159,7 +161,7 @@ func (w *workload) addRollovers(signers []*inventory.Node, count int) {
 			event.Type = scenario.TypeEmergencyRollover
 		}
 		if previous := previousIDs[event.Router]; previous != "" {
-			event.After = &scenario.Dependency{Event: previous, Phase: scenario.PhaseFinished}
+			event.After = &scenario.Dependency{Event: previous, Phase: scenario.PhaseRevocationAcknowledged, OrFinished: true}
 		}
 		previousIDs[event.Router] = event.ID
 		w.events = append(w.events, event)
