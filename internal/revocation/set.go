@@ -91,3 +91,18 @@ func (s Set) RemoveExpired(now time.Time) Set {
 	latest := slices.SortedStableFunc(slices.Values(s), compareLatestFirst)[:MaxViewRecordCount-MaxViewRecordCount/16]
 	return slices.SortedFunc(slices.Values(latest), compareRecords)
 }
+
+// ListAdditions returns the records of s that previous does not have as the same pointer. It reads only those that differ.
+func (s Set) ListAdditions(previous Set) (added []*Record) {
+	for _, record := range s {
+		for len(previous) > 0 && previous[0] != record && compareRecords(previous[0], record) <= 0 {
+			previous = previous[1:]
+		}
+		if len(previous) > 0 && previous[0] == record {
+			previous = previous[1:]
+		} else {
+			added = append(added, record)
+		}
+	}
+	return added
+}

@@ -43,7 +43,8 @@ func newMissingKeyExchange() *missingKeyExchange {
 
 // listMissingKeys returns, sorted, the latest keys under which the router accepts no route. Stolen ones take precedence.
 func (s *validationSnapshot) listMissingKeys() []model.KeyID {
-	ids := slices.Concat(s.view.ListRevokedKeys(maxAnnouncedKeyCount/2), slices.DeleteFunc(s.view.ListRetiredKeys(), s.isRetired))
+	ids := s.view.ListRevokedKeys(maxAnnouncedKeyCount / 2)
+	ids = append(ids, slices.DeleteFunc(s.view.ListRetiredKeys(maxAnnouncedKeyCount-len(ids)+len(s.retired)), s.isRetired)...)
 	return sortedset.New(ids[:min(len(ids), maxAnnouncedKeyCount)], model.KeyID.Compare)
 }
 

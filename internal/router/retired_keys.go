@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 // This file keeps the keys that a scheduled rollover has revoked in a snapshot, for as long as P4 allows.
@@ -31,14 +33,19 @@ func (s *validationSnapshot) deriveRetired(next *view.View, now view.Instant) ma
 	if s.view != nil && s.view.KeysVersion == next.KeysVersion {
 		return retired
 	}
-	for _, key := range next.RetiredKeys {
-		revokedAt := now.Boot - max(now.Wall.Sub(key.RevokedAt), 0)
-		if len(s.view.FindKeys(key.KeyID)) > 0 {
+	ids := next.ListChangedKeys(s.view)
+	compareIDs := func(x, y rtr.RetiredKey) int { return x.Compare(y.KeyID) }
+	for change := range sortedset.Diff(cmp.Or(s.view, &view.View{}).RetiredKeys, next.RetiredKeys, compareIDs) {
+		ids = append(ids, change.Item.KeyID)
+	}
+	for _, id := range ids {
+		wallTime, _ := next.FindRetiredKey(id)
+		revokedAt := now.Boot - max(now.Wall.Sub(wallTime), 0)
+		if len(s.view.FindKeys(id)) > 0 {
 			revokedAt = max(revokedAt, s.view.ReadAt) // The revocation followed that read, whatever the wall clocks say.
 		}
-		deadline := revokedAt + s.cycle.RetiredKeyTimeout()
-		if deadline > now.Boot && isRetired(next, key.KeyID) && !isRetired(s.view, key.KeyID) {
-			retired[key.KeyID] = deadline
+		if deadline := revokedAt + s.cycle.RetiredKeyTimeout(); deadline > now.Boot && isRetired(next, id) && !isRetired(s.view, id) {
+			retired[id] = deadline
 		}
 	}
 	return retired

@@ -16,7 +16,7 @@ func (s *selector) wouldLoseValidKey(update *rtr.Update, now time.Duration) bool
 	}
 	offered := &View{Keys: update.Keys}
 	return slices.ContainsFunc(s.view.Keys, func(key Key) bool {
-		if offered.hasKey(key.KeyID) || !slices.Contains(update.DegradedASNs, key.ASN) {
+		if !slices.Contains(update.DegradedASNs, key.ASN) || offered.hasKey(key.KeyID) {
 			return false
 		}
 		return slices.ContainsFunc(s.sources, func(witness *source) bool {

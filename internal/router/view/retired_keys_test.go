@@ -76,6 +76,6 @@ func TestRetiredKeyIsKnownWithoutHavingBeenHeldAndDisplacesNoStolenKey(t *testin
 	version := f.view.KeysVersion
 	f.deliverRevoked(1, 1, nil, 3) // An emergency ends the retirement, whichever cache tells of it.
 	assert.NotEqual(t, version, f.view.KeysVersion)
-	assert.Equal(t, []model.KeyID{keys[1].KeyID}, f.view.ListRetiredKeys())
+	assert.Equal(t, []model.KeyID{keys[1].KeyID}, f.view.ListRetiredKeys(3))
 	assert.Equal(t, []model.KeyID{keys[2].KeyID, keys[0].KeyID}, f.view.ListRevokedKeys(3))
 }

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"maps"
 	"slices"
 
 	"pathseal.example/pathseal/internal/model"
@@ -9,36 +10,46 @@ import (
 
 // ListRevokedKeys returns up to limit of the keys that are revoked, or may be, and are not retired, the latest first.
 // A nil view has none.
-func (v *View) ListRevokedKeys(limit int) (ids []model.KeyID) {
+func (v *View) ListRevokedKeys(limit int) []model.KeyID {
 	if v == nil {
 		return nil
 	}
-	revoked := withdrawalSet{}
-	for id, entry := range v.withdrawals {
-		if entry.Cause != Unavailable && !v.IsRetired(id) {
-			revoked[id] = entry
+	revoked := make([]rtr.RetiredKey, 0, len(v.withdrawals)+len(v.records)-min(len(v.records), len(v.RetiredKeys)))
+	for _, id := range slices.SortedFunc(maps.Keys(v.withdrawals), model.KeyID.Compare) {
+		if entry := v.withdrawals[id]; entry.Cause != Unavailable && !v.IsRetired(id) && v.records.FindRecord(id) == nil {
+			revoked = append(revoked, rtr.RetiredKey{KeyID: id, RevokedAt: entry.WithdrawnAt})
 		}
 	}
 	for _, record := range v.records {
 		if !record.IsRetired() {
-			revoked[record.KeyID] = withdrawal{KeyID: record.KeyID, WithdrawnAt: record.RevokedAt}
+			revoked = append(revoked, rtr.RetiredKey{KeyID: record.KeyID, RevokedAt: record.RevokedAt})
 		}
 	}
-	for _, entry := range slices.Backward(revoked.listOldestFirst()) {
-		ids = append(ids, entry.KeyID)
-	}
-	return ids[:min(len(ids), limit)]
+	return selectLatest(revoked, limit, func(model.KeyID) bool { return false })
 }
 
-// ListRetiredKeys returns the retired keys that the view lacks, the latest first. A nil view has none.
-func (v *View) ListRetiredKeys() (ids []model.KeyID) {
+// ListRetiredKeys returns up to limit of the retired keys that the view lacks, the latest first. A nil view has none.
+func (v *View) ListRetiredKeys(limit int) []model.KeyID {
 	if v == nil {
 		return nil
 	}
-	compareLatestFirst := func(x, y rtr.RetiredKey) int { return y.RevokedAt.Compare(x.RevokedAt) }
-	for _, key := range slices.SortedStableFunc(slices.Values(v.RetiredKeys), compareLatestFirst) {
-		if !v.hasKey(key.KeyID) {
-			ids = append(ids, key.KeyID)
+	return selectLatest(v.RetiredKeys, limit, v.hasKey)
+}
+
+// selectLatest sorts integers, each the milliseconds until the year 2109 and an index, because it runs for every view.
+func selectLatest(keys []rtr.RetiredKey, limit int, isOmitted func(model.KeyID) bool) (ids []model.KeyID) {
+	const indexBitCount, maxMilliseconds = 22, 1<<42 - 1
+	ranks := make([]uint64, min(len(keys), 1<<indexBitCount))
+	for index := range ranks {
+		ranks[index] = uint64(maxMilliseconds-min(max(keys[index].RevokedAt.UnixMilli(), 0), maxMilliseconds))<<indexBitCount | uint64(index)
+	}
+	slices.Sort(ranks)
+	for _, rank := range ranks {
+		if len(ids) == limit {
+			break
+		}
+		if id := keys[rank%(1<<indexBitCount)].KeyID; !isOmitted(id) {
+			ids = append(ids, id)
 		}
 	}
 	return ids

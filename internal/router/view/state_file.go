@@ -82,7 +82,7 @@ func (s savedState) encodeChange(previous savedState) []byte {
 		known := previous.records[address]
 		var added []*revocation.Record
 		if !sortedset.IsSame(supplied.Set, known.Set) {
-			added = slices.DeleteFunc(slices.Clone(supplied.Set), func(r *revocation.Record) bool { return known.FindRecord(r.KeyID) == r })
+			added = supplied.ListAdditions(known.Set)
 		}
 		if len(added) > 0 || supplied.cursor != known.cursor {
 			change.Caches[address] = cacheChange{revocation.AppendRecords(nil, added), supplied.cursor}
