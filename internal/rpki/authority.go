@@ -35,6 +35,9 @@ type authority struct {
 	// resources are the certificate's, with inheritance resolved.
 	resources Resources
 	children  map[authorityID]*authority
+	// selectedChildren lists children in the order of childCertificates, from which they derive.
+	selectedChildren  []selectedChild
+	childCertificates []*Certificate
 
 	// accepted is the last complete set that was current. It is kept after its
 	// expiry, because its numbers must never be lowered.
@@ -43,6 +46,32 @@ type authority struct {
 	latest        *objectSet
 	latestErr     error
 	latestVersion uint64
+}
+
+type selectedChild struct {
+	*authority
+	id          authorityID
+	certificate *Certificate
+}
+
+// selectChildren uses, of several valid certificates for one CA, the one that expires last.
+func (a *authority) selectChildren(certificates []*Certificate) []selectedChild {
+	if a.childCertificates != nil && slices.Equal(certificates, a.childCertificates) {
+		return a.selectedChildren
+	}
+	previous, indexes := a.children, make(map[authorityID]int, len(certificates))
+	a.children, a.selectedChildren = make(map[authorityID]*authority, len(certificates)), nil
+	a.childCertificates = append([]*Certificate{}, certificates...)
+	for _, certificate := range certificates {
+		id := makeAuthorityID(certificate)
+		if index, isRepeated := indexes[id]; !isRepeated {
+			a.children[id], indexes[id] = cmp.Or(previous[id], &authority{}), len(a.selectedChildren)
+			a.selectedChildren = append(a.selectedChildren, selectedChild{a.children[id], id, certificate})
+		} else if certificate.NotAfter.After(a.selectedChildren[index].certificate.NotAfter) {
+			a.selectedChildren[index].certificate = certificate
+		}
+	}
+	return a.selectedChildren
 }
 
 // objectSet is a complete publication point.
@@ -67,8 +96,10 @@ type checkedObject struct {
 	err          error
 	serialNumber *big.Int
 	validity     Validity
-	// certificate is nil for a signed object. An ASPA keeps aspaRecord, and a ROA only its encoded content.
+	// Only a CA keeps its certificate, which takes five times its encoding. A router's has routerKeys, which is then not nil.
+	// An ASPA keeps aspaRecord, and a ROA only its encoded content.
 	certificate *Certificate
+	routerKeys  []RouterKey
 	aspaRecord  *aspa.Record
 }
 
@@ -107,9 +138,12 @@ func (a *authority) setCertificate(certificate *Certificate, issuerResources Res
 // hasPublished reports whether the CA has, or has had, a manifest or a CRL. stored may still hold
 // the files of an earlier enrolment.
 func (a *authority) hasPublished(stored directory) bool {
+	if a.accepted != nil {
+		return true
+	}
 	_, manifestName := splitURI(a.certificate.ManifestURI)
 	_, hasManifest := stored.files[manifestName]
-	return a.accepted != nil || hasManifest || stored.files[FormatFileName(a.certificate.SKI, CRLExtension)].content != nil
+	return hasManifest || stored.files[FormatFileName(a.certificate.SKI, CRLExtension)].content != nil
 }
 
 // getLatestSet returns the set that stored holds, loading it only if stored changed.
@@ -189,10 +223,24 @@ func (a *authority) checkObject(name string, stored storedObject, crlURI string)
 	}
 	object.serialNumber = certificate.SerialNumber
 	object.validity = certificate.getValidity()
-	if certificate.IsCA || certificate.IsRouter {
+	if certificate.IsCA {
 		object.certificate = certificate
+	} else if certificate.IsRouter {
+		object.routerKeys = []RouterKey{}
+		for _, asn := range listBoundedASNs(certificate.Resources) {
+			object.routerKeys = append(object.routerKeys,
+				RouterKey{asn, certificate.SKI, [RouterSPKILength]byte(certificate.RawSubjectPublicKeyInfo), certificate.NotAfter})
+		}
 	}
 	return object
+}
+
+// appendRouterASNs appends the ASNs of o.routerKeys.
+func (o *checkedObject) appendRouterASNs(asns []uint32) []uint32 {
+	for _, key := range o.routerKeys {
+		asns = append(asns, key.ASN)
+	}
+	return asns
 }
 
 // parseCertificate checks the object's profile, sets aspaRecord, and returns the certificate that its CA issued for it.
@@ -230,7 +278,7 @@ func (a *authority) listASNs() []uint32 {
 		return asns
 	}
 	for _, object := range a.accepted.objects {
-		if object.certificate != nil {
+		if asns = object.appendRouterASNs(asns); object.certificate != nil {
 			asns = append(asns, listBoundedASNs(object.certificate.Resources)...)
 		}
 	}

@@ -35,8 +35,11 @@ func (v *Validator) SetOriginRetention(retention OriginRetention) {
 
 // retainExpiredOrigins adds the ROAs of the expired members in anchorSet, the set of anchor that the walk has visited.
 func (w *treeWalk) retainExpiredOrigins(anchor *authority, anchorSet *objectSet) {
+	if anchor.hasOnlyCurrentChildren(anchorSet, w.now) {
+		return
+	}
 	for _, object := range anchorSet.objects {
-		if object.certificate == nil || !object.certificate.IsCA || anchorSet.crl.IsRevoked(object.serialNumber) {
+		if object.certificate == nil || anchorSet.crl.IsRevoked(object.serialNumber) {
 			continue
 		}
 		id := makeAuthorityID(object.certificate)
@@ -61,11 +64,16 @@ func (w *treeWalk) retainExpiredOrigins(anchor *authority, anchorSet *objectSet)
 		}
 		w.expired[id] = member
 		if member.isRetained {
-			for _, roa := range set.getProducts(expiresAt.Add(-time.Nanosecond)).roas {
-				w.roas[roa.hash] = roa.content
-			}
+			w.roas = append(w.roas, set.getProducts(expiresAt.Add(-time.Nanosecond)).roas...)
 		}
 	}
+}
+
+// hasOnlyCurrentChildren reports, after the visit of a, whether it has neither rejected an object nor has a child that may have expired.
+func (a *authority) hasOnlyCurrentChildren(set *objectSet, now time.Time) bool {
+	return len(set.getProducts(now).rejections) == 0 && !slices.ContainsFunc(a.selectedChildren, func(child selectedChild) bool {
+		return child.accepted == nil || child.accepted != child.latest || !now.Before(child.accepted.validity.NotAfter)
+	})
 }
 
 // updateRetention leaves the decision to a trust anchor that has published since retainFrom: it has made the copies or ended them.

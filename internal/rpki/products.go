@@ -1,6 +1,7 @@
 package rpki
 
 import (
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/rpki/aspa"
@@ -10,7 +11,7 @@ import (
 type products struct {
 	// The result holds from checkedAt until before changesAt, which is zero if time cannot change it.
 	checkedAt, changesAt time.Time
-	// routerKeys have the expiry of their own certificate.
+	// routerKeys are sorted, and have the expiry of their own certificate.
 	routerKeys []RouterKey
 	roas       []*checkedObject
 	aspas      []aspa.Record
@@ -37,21 +38,15 @@ func (s *objectSet) getProducts(now time.Time) *products {
 			result.rejections = append(result.rejections, rejection{object, err})
 		case object.aspaRecord != nil:
 			result.aspas = append(result.aspas, *object.aspaRecord)
-		case object.certificate == nil:
-			result.roas = append(result.roas, object)
-		case object.certificate.IsCA:
+		case object.routerKeys != nil:
+			result.routerKeys = append(result.routerKeys, object.routerKeys...)
+		case object.certificate != nil:
 			result.children = append(result.children, object.certificate)
 		default:
-			result.addRouterKeys(object.certificate)
+			result.roas = append(result.roas, object)
 		}
 	}
+	slices.SortFunc(result.routerKeys, compareRouterKeys)
 	s.products = result
 	return result
-}
-
-func (p *products) addRouterKeys(certificate *Certificate) {
-	for _, asn := range listBoundedASNs(certificate.Resources) {
-		p.routerKeys = append(p.routerKeys,
-			RouterKey{asn, certificate.SKI, [RouterSPKILength]byte(certificate.RawSubjectPublicKeyInfo), certificate.NotAfter})
-	}
 }

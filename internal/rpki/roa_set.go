@@ -8,6 +8,8 @@ import (
 // roaSet maintains the union of the valid ROAs' payloads. It keeps no
 // per-object copy of them: a ROA is parsed again when it enters or leaves.
 type roaSet struct {
+	// checked is the last argument of replaceObjects, and objects holds those within the limit by hash.
+	checked []*checkedObject
 	objects map[[sha256.Size]byte][]byte
 	// payloads is sorted and immutable; a change replaces it.
 	payloads []ROAPayload
@@ -36,8 +38,16 @@ func appendChanges(changes []payloadChange, objects, excluded map[[sha256.Size]b
 	return changes
 }
 
-// replaceObjects makes objects the valid ROAs and reports whether the payloads changed.
-func (s *roaSet) replaceObjects(objects map[[sha256.Size]byte][]byte) bool {
+// replaceObjects makes checked the valid ROAs and reports whether the payloads changed.
+func (s *roaSet) replaceObjects(checked []*checkedObject) bool {
+	if s.checked != nil && slices.Equal(checked, s.checked) {
+		return false
+	}
+	s.checked = checked
+	objects := make(map[[sha256.Size]byte][]byte, len(checked))
+	for _, object := range checked {
+		objects[object.hash] = object.content
+	}
 	s.limit.removeExcess(objects)
 	changes := appendChanges(appendChanges(nil, objects, s.objects, 1), s.objects, objects, -1)
 	s.objects = objects

@@ -26,7 +26,20 @@ type RouterKey struct {
 }
 
 func (k RouterKey) compareIdentity(other RouterKey) int {
-	return cmp.Or(cmp.Compare(k.ASN, other.ASN), bytes.Compare(k.SKI[:], other.SKI[:]), bytes.Compare(k.SPKI[:], other.SPKI[:]))
+	if k.ASN != other.ASN {
+		return cmp.Compare(k.ASN, other.ASN)
+	} else if k.SKI != other.SKI {
+		return bytes.Compare(k.SKI[:], other.SKI[:])
+	}
+	return bytes.Compare(k.SPKI[:], other.SPKI[:])
+}
+
+// compareRouterKeys orders keys by identity and then by descending expiry.
+func compareRouterKeys(a, b RouterKey) int {
+	if order := a.compareIdentity(b); order != 0 {
+		return order
+	}
+	return b.ExpiresAt.Compare(a.ExpiresAt)
 }
 
 // ProblemKind says what a Problem costs.
@@ -209,17 +222,15 @@ func (v *Validator) Validate(now time.Time) *Result {
 		result.KeysChanged, result.ROAsChanged = false, false
 		return &result
 	}
-	result := &Result{RouterKeys: make([]RouterKey, 0, len(v.previous.RouterKeys)+1)}
-	walk := treeWalk{now: now, root: v.root, directories: v.directories, result: result, roas: map[[sha256.Size]byte][]byte{}}
+	result := &Result{}
+	walk := treeWalk{now: now, root: v.root, directories: v.directories, result: result, visited: map[[20]byte]bool{}}
+	walk.roas = make([]*checkedObject, 0, len(v.roas.checked))
 	v.root.setCertificate(v.trustAnchor, v.trustAnchor.Resources)
 	walk.retention, walk.previousExpired, walk.expired = v.retention, v.expired, map[authorityID]expiredMember{}
 	walk.visitTrustAnchor()
 	v.expired = walk.expired
 
-	slices.SortFunc(result.RouterKeys, func(a, b RouterKey) int {
-		return cmp.Or(a.compareIdentity(b), b.ExpiresAt.Compare(a.ExpiresAt))
-	})
-	result.RouterKeys = slices.CompactFunc(result.RouterKeys, func(a, b RouterKey) bool { return a.compareIdentity(b) == 0 })
+	result.RouterKeys = walk.listRouterKeys()
 	result.KeysChanged = !slices.EqualFunc(result.RouterKeys, v.previous.RouterKeys, func(a, b RouterKey) bool {
 		return a.compareIdentity(b) == 0 && a.ExpiresAt.Equal(b.ExpiresAt)
 	})

@@ -1,9 +1,10 @@
 package rpki
 
 import (
-	"crypto/sha256"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/rpki/aspa"
@@ -24,14 +25,38 @@ type treeWalk struct {
 	root        *authority
 	directories map[string]directory
 	result      *Result
-	// roas holds the valid ROAs by hash.
-	roas  map[[sha256.Size]byte][]byte
-	aspas []aspa.Record
+	keyRuns     []keyRun
+	roas        []*checkedObject
+	aspas       []aspa.Record
 	// visited holds the keys of the CAs seen under the current child of the trust anchor.
 	visited map[[20]byte]bool
 	// retention is nil for standard validation. previousExpired is the previous walk's expired.
 	retention                *OriginRetention
 	expired, previousExpired map[authorityID]expiredMember
+}
+
+// keyRun is the sorted keys of one CA, and the expiry of its chain.
+type keyRun struct {
+	keys     []RouterKey
+	notAfter time.Time
+}
+
+// listRouterKeys returns Result.RouterKeys. The runs rarely overlap, so their concatenation is usually sorted already.
+func (w *treeWalk) listRouterKeys() []RouterKey {
+	slices.SortFunc(w.keyRuns, func(a, b keyRun) int { return cmp.Compare(a.keys[0].ASN, b.keys[0].ASN) })
+	count := 0
+	for _, run := range w.keyRuns {
+		count += len(run.keys)
+	}
+	keys := make([]RouterKey, 0, count)
+	for _, run := range w.keyRuns {
+		for _, key := range run.keys {
+			lowerDeadline(&key.ExpiresAt, run.notAfter)
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, compareRouterKeys)
+	return slices.CompactFunc(keys, func(a, b RouterKey) bool { return a.compareIdentity(b) == 0 })
 }
 
 // checkValidity checks that validity includes now, and lowers *changesAt to the time at which that verdict changes.
@@ -108,13 +133,10 @@ func (w *treeWalk) visitAuthority(ca *authority, chain Validity, depth int) {
 	chain = chain.intersectWith(set.validity)
 	products := set.getProducts(w.now)
 	lowerDeadline(&w.result.NextValidationAt, products.changesAt)
-	for _, object := range products.roas {
-		w.roas[object.hash] = object.content
-	}
+	w.roas = append(w.roas, products.roas...)
 	w.aspas = append(w.aspas, products.aspas...)
-	for _, key := range products.routerKeys {
-		lowerDeadline(&key.ExpiresAt, chain.NotAfter)
-		w.result.RouterKeys = append(w.result.RouterKeys, key)
+	if len(products.routerKeys) > 0 {
+		w.keyRuns = append(w.keyRuns, keyRun{products.routerKeys, chain.NotAfter})
 	}
 	w.visitChildren(ca, products.children, chain, depth+1)
 	w.reportRejections(ca, products.rejections)
@@ -124,34 +146,17 @@ func (w *treeWalk) visitAuthority(ca *authority, chain Validity, depth int) {
 }
 
 func (w *treeWalk) visitChildren(parent *authority, certificates []*Certificate, chain Validity, depth int) {
-	// Of several valid certificates for one CA, the one that expires last is used.
-	selected := make(map[authorityID]*Certificate, len(certificates))
-	var ids []authorityID
-	for _, certificate := range certificates {
-		id := makeAuthorityID(certificate)
-		if selected[id] == nil {
-			ids = append(ids, id)
-		}
-		if selected[id] == nil || certificate.NotAfter.After(selected[id].NotAfter) {
-			selected[id] = certificate
-		}
-	}
-	previous := parent.children
-	parent.children = make(map[authorityID]*authority, len(ids))
-	for _, id := range ids {
-		child := previous[id]
-		if child == nil {
-			child = &authority{}
-		}
-		parent.children[id] = child
-		child.setCertificate(selected[id], parent.resources)
+	for _, selected := range parent.selectChildren(certificates) {
+		child, id := selected.authority, selected.id
+		child.setCertificate(selected.certificate, parent.resources)
 		if depth == 1 && parent == w.root && child.certificate.isSuccessorOf(parent.certificate) {
 			// The trust anchor's next key is no member: the limits apply to each of its children.
 			w.visitAuthority(child, chain.intersectWith(child.certificate.getValidity()), 0)
 			continue
 		}
 		if depth == 1 {
-			w.visited = map[[20]byte]bool{parent.certificate.SKI: true}
+			clear(w.visited)
+			w.visited[parent.certificate.SKI] = true
 		}
 		if w.visited[id.ski] || depth > maxChainDepth || len(w.visited) > maxCACountPerMember {
 			w.addProblem(ProblemObject, id.manifestURI, child.listASNs(), fmt.Errorf(
@@ -173,13 +178,13 @@ func (w *treeWalk) reportRejections(ca *authority, rejections []rejection) {
 	for index, rejected := range rejections {
 		uri := ca.certificate.RepositoryURI + rejected.name
 		certificate := rejected.certificate
-		if certificate != nil && certificate.IsCA && ca.children[makeAuthorityID(certificate)] == nil {
+		if certificate != nil && ca.children[makeAuthorityID(certificate)] == nil {
 			w.addProblem(ProblemRejected, uri, listBoundedASNs(certificate.Resources), rejected.reason)
 			continue
 		}
-		if certificate != nil && certificate.IsRouter && w.now.Before(certificate.NotBefore) {
+		if w.now.Before(rejected.validity.NotBefore) {
 			// Without this, clock skew would let a staging gate count a view that lacks the new key.
-			w.result.DegradedASNs = append(w.result.DegradedASNs, listBoundedASNs(certificate.Resources)...)
+			w.result.DegradedASNs = rejected.appendRouterASNs(w.result.DegradedASNs)
 		}
 		if index < maxObjectProblemCount {
 			w.addProblem(ProblemObject, uri, listBoundedASNs(ca.resources), rejected.reason)

@@ -30,8 +30,18 @@ func RemoveRevokedKeys(keys []Key, records revocation.Set) []Key {
 
 // ListRetiredKeys returns, sorted, the keys whose scheduled revocation has followed revokedAfter.
 func ListRetiredKeys(records revocation.Set, revokedAfter time.Time) (keys []RetiredKey) {
+	isListed := func(record *revocation.Record) bool {
+		return record.IsRetired() && record.RevokedAt.After(revokedAfter)
+	}
+	count := 0
 	for _, record := range records {
-		if record.IsRetired() && record.RevokedAt.After(revokedAfter) {
+		if isListed(record) {
+			count++
+		}
+	}
+	keys = slices.Grow(keys, count)
+	for _, record := range records {
+		if isListed(record) {
 			keys = append(keys, RetiredKey{record.KeyID, record.RevokedAt})
 		}
 	}
