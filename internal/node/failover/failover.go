@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,8 +37,16 @@ type Group struct {
 	lastLatency, previousLatency atomic.Int64
 }
 
-// NewGroup returns a Group of addresses, each "host:port" or "https://host:port".
+// NewGroup returns a Group of addresses, each "host:port" or "https://host:port". It starts with the first, and tries the others
+// in a random order, so that the clients of a failed replica do not all move to the same one.
 func NewGroup(addresses []string, cycle time.Duration) *Group {
+	group := newOrderedGroup(addresses, cycle)
+	others := group.baseURLs[min(1, len(addresses)):]
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return group
+}
+
+func newOrderedGroup(addresses []string, cycle time.Duration) *Group {
 	group := &Group{
 		hedgeDelay: min(max(cycle/15, 100*time.Millisecond), maxHedgeDelay),
 		timeout:    min(max(cycle/2, 3*time.Second), 30*time.Second),

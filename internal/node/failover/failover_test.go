@@ -47,7 +47,7 @@ func TestCallHedgesAndPrefersLastSuccessfulReplica(t *testing.T) {
 		{"", "", []time.Duration{0}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			group := NewGroup(strings.Fields(test.addresses), 3*time.Second)
+			group := newOrderedGroup(strings.Fields(test.addresses), 3*time.Second)
 			for _, expectedDuration := range test.expectedDurations {
 				startedAt := time.Now()
 				actual, err := Call(t.Context(), group, 0, simulateReplica)
@@ -62,7 +62,7 @@ func TestCallHedgesAndPrefersLastSuccessfulReplica(t *testing.T) {
 
 func TestSilentReplicaCostsAtMostThreeSecondsAfterSlowAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		group := NewGroup([]string{"silent", "healthy"}, 10*time.Minute)
+		group := newOrderedGroup([]string{"silent", "healthy"}, 10*time.Minute)
 		group.recordLatency(5 * time.Second)
 		group.recordLatency(5 * time.Second)
 		startedAt := time.Now()
@@ -75,7 +75,7 @@ func TestSilentReplicaCostsAtMostThreeSecondsAfterSlowAnswers(t *testing.T) {
 
 func TestSlowAnswersLengthenTheHedgeDelayUntilAFastOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		group := NewGroup(strings.Fields("a b c d e"), 3*time.Second)
+		group := newOrderedGroup(strings.Fields("a b c d e"), 3*time.Second)
 		for index, step := range []struct {
 			latency              time.Duration
 			expectedAttemptCount int64
@@ -107,7 +107,7 @@ func TestSlowTransferCompetesWithOneFurtherReplicaAtATime(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var runningCount atomic.Int64
 			startedAt := time.Now()
-			group := NewGroup(strings.Fields(addresses), 3*time.Second)
+			group := newOrderedGroup(strings.Fields(addresses), 3*time.Second)
 			_, err := Call(t.Context(), group, 0, func(ctx context.Context, attempt Attempt) (bool, error) {
 				runningCount.Add(1)
 				defer runningCount.Add(-1)
@@ -127,4 +127,16 @@ func TestSlowTransferCompetesWithOneFurtherReplicaAtATime(t *testing.T) {
 			require.InDelta(t, expectedDuration, time.Since(startedAt), float64(2*slowInterval), addresses)
 		})
 	}
+}
+
+func TestClientsOfAFailedReplicaMoveToAllOthers(t *testing.T) {
+	names := map[string]bool{}
+	for range 100 {
+		name, err := Call(t.Context(), NewGroup(strings.Fields("failing a b c"), time.Minute), 0, simulateReplica)
+		require.NoError(t, err)
+		names[name] = true
+		name, _ = Call(t.Context(), NewGroup(strings.Fields("a b c"), time.Minute), 0, simulateReplica)
+		require.Equal(t, "a", name)
+	}
+	require.Len(t, names, 3)
 }

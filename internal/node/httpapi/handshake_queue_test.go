@@ -52,6 +52,9 @@ func TestOnlyNewConnectionsWaitForHandshakesAndNoneKeepsItsSlot(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	require.ErrorIs(t, waiting.Get(ctx, address+"/", nil), context.DeadlineExceeded)
+	prioritized := newClient()
+	prioritized.RequestPriority()
+	require.NoError(t, prioritized.Get(t.Context(), address+"/", nil))
 	<-slots
 	require.NoError(t, waiting.Get(t.Context(), address+"/", nil))
 }

@@ -108,6 +108,15 @@ func Parse(text string) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
+	parsed, err := parseURI(uri)
+	if err == nil && parsed.String() != text {
+		return Identity{}, fmt.Errorf("identity URI %q is not canonical: expected %q", text, parsed)
+	}
+	return parsed, err
+}
+
+// parseURI formats no URI, because it runs several times for each request.
+func parseURI(uri *url.URL) (Identity, error) {
 	asn, err := parseHost(uri.Host)
 	if err != nil {
 		return Identity{}, err
@@ -117,8 +126,8 @@ func Parse(text string) (Identity, error) {
 	if err := parsed.Validate(); err != nil {
 		return Identity{}, err
 	}
-	if parsed.String() != text {
-		return Identity{}, fmt.Errorf("identity URI %q is not canonical: expected %q", text, parsed)
+	if *parsed.buildURI() != *uri {
+		return Identity{}, fmt.Errorf("identity URI %q is not canonical: expected %q", uri, parsed)
 	}
 	return parsed, nil
 }
@@ -128,7 +137,7 @@ func FromCertificate(certificate *x509.Certificate) (Identity, error) {
 	if len(certificate.URIs) != 1 || certificate.IsCA {
 		return Identity{}, fmt.Errorf("certificate %q is not a leaf with exactly one identity URI", certificate.Subject)
 	}
-	return Parse(certificate.URIs[0].String())
+	return parseURI(certificate.URIs[0])
 }
 
 // FromConnection returns the peer of a connection whose handshake completed
