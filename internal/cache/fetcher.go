@@ -33,6 +33,7 @@ type repository interface {
 	Sync(context.Context) (*rrdp.Update, error)
 	WaitForChange(ctx context.Context, after model.Position) error
 	RequestSnapshot()
+	AllowRecentRead()
 }
 
 // fetcher decides when the repository is read, and passes each read to the publisher.
@@ -42,7 +43,9 @@ type fetcher struct {
 	cycle         time.Duration
 	readRequested chan struct{}
 	readFailed    chan struct{}
-	pacer         *pace.Pacer
+	// isRenewalRequested means that a quorum must confirm the next read.
+	isRenewalRequested atomic.Bool
+	pacer              *pace.Pacer
 	// replicaCount is the number of configured replicas.
 	replicaCount int
 
@@ -64,8 +67,12 @@ func newFetcher(source repository, output *publisher, cycle time.Duration) *fetc
 
 // requestRead makes a read start after this call, subject to the rate limit. It does not block.
 func (f *fetcher) requestRead() {
+	f.isRenewalRequested.Store(true)
 	notify.Send(f.readRequested)
 }
+
+// requestChanges is requestRead for changes that a replica has announced.
+func (f *fetcher) requestChanges() { notify.Send(f.readRequested) }
 
 // expediteRead exempts the next requested read from the ordinary rate limit, unless the served data has position.
 func (f *fetcher) expediteRead(position model.Position) {
@@ -106,6 +113,7 @@ func (f *fetcher) runReads(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-schedule.C:
+			f.isRenewalRequested.Store(true)
 		case <-f.readRequested:
 			reservation := limiter.Reserve()
 			if isShortened := f.pacer.Pause(ctx, reservation.Delay()); isShortened {
@@ -131,11 +139,15 @@ func (f *fetcher) readRepository(ctx context.Context) error {
 	case <-f.readRequested: // This read starts after the request.
 	default:
 	}
+	if !f.isRenewalRequested.Swap(false) && f.readCount.Load() > 0 {
+		f.repository.AllowRecentRead()
+	}
 	err := f.fetchAndPublish(ctx)
 	if err == nil {
 		f.readCount.Add(1)
 		f.publisher.alarms.Clear(alarmReadFailed)
 	} else if ctx.Err() == nil {
+		f.isRenewalRequested.Store(true)
 		f.failureCount.Add(1)
 		notify.Send(f.readFailed)
 		f.publisher.alarms.Raise(alarmReadFailed, daemon.SeverityWarning, err.Error())
@@ -166,7 +178,7 @@ func (f *fetcher) runLongPoll(ctx context.Context) {
 		servedAt := time.Now()
 		if f.retryUntilSuccess(ctx, func(ctx context.Context) error { return f.repository.WaitForChange(ctx, position) }) {
 			f.waitForPushInterval(ctx, position, servedAt)
-			f.requestRead()
+			f.requestChanges()
 		}
 		data = f.publisher.waitForData(ctx, func(data *rtr.Data) bool { return data.Attestation.Position != position })
 	}

@@ -158,6 +158,8 @@ func (r *memoryRepository) setOmittedURI(uri string) {
 	r.omittedURI = uri
 }
 
+func (r *memoryRepository) AllowRecentRead() {}
+
 func (r *memoryRepository) RequestSnapshot() { r.setOmittedURI("") }
 
 func (r *memoryRepository) WaitForChange(ctx context.Context, after model.Position) error {

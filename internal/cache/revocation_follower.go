@@ -65,7 +65,7 @@ func (f *revocationFollower) catchUpWithRecords(ctx context.Context, position mo
 		return
 	}
 	f.expediteRead(position)
-	f.requestRead()
+	f.requestChanges()
 	ctx, cancel := context.WithTimeout(ctx, model.Cycle(f.cycle).RefreshTimeout())
 	defer cancel()
 	f.publisher.waitForData(ctx, isDone)

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"pathseal.example/pathseal/internal/node/httpapi"
-	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
 // Limits of snapshot and delta downloads by clients without a certificate.
@@ -54,16 +53,16 @@ func (l *downloadLimiter) addDownloads(address string, count int) bool {
 }
 
 // serveDocument sends the result of build, which is nil if the history lacks the file.
-func (l *downloadLimiter) serveDocument(writer http.ResponseWriter, request *http.Request, build func() *rrdp.Document) (err error) {
+func (l *downloadLimiter) serveDocument(writer http.ResponseWriter, request *http.Request, build func() document) (err error) {
 	defer func() {
 		if err != nil {
 			writer.Header().Del("Cache-Control")
 		}
 	}()
-	var document *rrdp.Document
+	var content document
 	isAuthenticated := httpapi.GetCaller(request).Role != ""
 	if isAuthenticated {
-		document = build()
+		content = build()
 	} else {
 		address, _, _ := net.SplitHostPort(request.RemoteAddr)
 		defer l.addDownloads(address, -1)
@@ -72,20 +71,20 @@ func (l *downloadLimiter) serveDocument(writer http.ResponseWriter, request *htt
 				"clients without a certificate may run %d downloads per address and %d in total",
 				maxDownloadsPerAddress, maxAnonymousDownloads)
 		}
-		document, err = l.buildAtRate(request, build)
+		content, err = l.buildAtRate(request, build)
 		if err != nil {
 			return err
 		}
 	}
-	if document == nil {
+	if content == nil {
 		return httpapi.Errorf(http.StatusNotFound, "the history has no file %.200q", request.URL.Path)
 	}
-	writeDocument(writer, document, isAuthenticated)
+	writeDocument(writer, content, isAuthenticated)
 	return nil
 }
 
 // buildAtRate builds one document at a time, each once the rate has covered the previous ones.
-func (l *downloadLimiter) buildAtRate(request *http.Request, build func() *rrdp.Document) (*rrdp.Document, error) {
+func (l *downloadLimiter) buildAtRate(request *http.Request, build func() document) (document, error) {
 	if err := l.builds.Acquire(request.Context(), 1); err != nil {
 		return nil, err
 	}
@@ -93,13 +92,9 @@ func (l *downloadLimiter) buildAtRate(request *http.Request, build func() *rrdp.
 	if err := l.bytes.Wait(request.Context()); err != nil {
 		return nil, err
 	}
-	document := build()
-	byteCount := 0
-	if document != nil {
-		for _, change := range document.Changes {
-			byteCount += max(len(change.Content), minObjectBytes)
-		}
+	content := build()
+	if content != nil {
+		l.bytes.ReserveN(time.Now(), min(content.EstimateCost(minObjectBytes), anonymousBurstBytes))
 	}
-	l.bytes.ReserveN(time.Now(), min(byteCount, anonymousBurstBytes))
-	return document, nil
+	return content, nil
 }

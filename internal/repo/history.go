@@ -5,8 +5,10 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash"
+	"io"
 	"maps"
 	"slices"
+	"sync"
 
 	"pathseal.example/pathseal/internal/rpki/publication"
 	"pathseal.example/pathseal/internal/rpki/rrdp"
@@ -39,6 +41,20 @@ type delta struct {
 	File                fileDigest
 	ByteCount           int
 	PreviousHistoryHash string
+
+	preparation sync.Once
+	prepared    *rrdp.PreparedDelta
+}
+
+func (d *delta) getPrepared() *rrdp.PreparedDelta {
+	d.preparation.Do(func() { d.prepared = rrdp.PrepareDelta(publication.DiffObjects(d.Before, d.After)) })
+	return d.prepared
+}
+
+// document is an rrdp.Document or an rrdp.MergedDelta.
+type document interface {
+	Encode(io.Writer) error
+	EstimateCost(minObjectBytes int) int
 }
 
 type fileDigest struct {
@@ -56,9 +72,9 @@ func (h *countingHash) Write(data []byte) (int, error) {
 	return h.Hash.Write(data)
 }
 
-func digestDocument(document *rrdp.Document) fileDigest {
+func digestDocument(file *rrdp.Document) fileDigest {
 	digest := &countingHash{Hash: sha256.New()}
-	_ = document.Encode(digest) // Writing to a hash cannot fail.
+	_ = file.Encode(digest) // Writing to a hash cannot fail.
 	return fileDigest{hex.EncodeToString(digest.Sum(nil)), digest.byteCount}
 }
 
@@ -92,15 +108,15 @@ func (s *state) recordRepetition(uri string, content []byte) {
 
 // buildDeltaFile returns the file of the delta that ends at serial.
 func (s *state) buildDeltaFile(serial uint64, source *delta) *rrdp.Document {
-	document := s.mergeDeltas(serial, []*delta{source})
-	if len(document.Changes) == 0 { // A repetition, which has one object.
+	file := &rrdp.Document{SessionID: s.SessionID, Serial: serial, Changes: publication.DiffObjects(source.Before, source.After)}
+	if len(file.Changes) == 0 { // A repetition, which has one object.
 		for uri, content := range source.After {
-			document.Changes = append(document.Changes, publication.Change{
+			file.Changes = append(file.Changes, publication.Change{
 				URI: uri, OldHash: publication.HashObject(content), Content: content,
 			})
 		}
 	}
-	return document
+	return file
 }
 
 // listDeltasAfter returns the deltas from serial to the current one, if all are retained.
@@ -110,29 +126,6 @@ func (s *state) listDeltasAfter(serial uint64) ([]*delta, bool) {
 		return nil, false
 	}
 	return s.History.Deltas[count-(s.Position.Serial-serial):], true
-}
-
-// mergeDeltas returns one document with the effect of consecutive deltas that end at serial.
-func (s *state) mergeDeltas(serial uint64, deltas []*delta) *rrdp.Document {
-	before, after := map[string][]byte{}, map[string][]byte{}
-	undoDeltas(before, deltas)
-	for _, delta := range deltas {
-		replaceObjects(after, delta.Before, delta.After)
-	}
-	return &rrdp.Document{SessionID: s.SessionID, Serial: serial, Changes: publication.DiffObjects(before, after)}
-}
-
-func undoDeltas(objects map[string][]byte, deltas []*delta) {
-	for _, delta := range slices.Backward(deltas) {
-		replaceObjects(objects, delta.After, delta.Before)
-	}
-}
-
-func replaceObjects(objects, removed, added map[string][]byte) {
-	for uri := range removed {
-		delete(objects, uri)
-	}
-	maps.Copy(objects, added)
 }
 
 // buildDelta returns the delta file of serial, or nil if it is not retained.
@@ -153,21 +146,30 @@ func (s *state) buildSnapshot(serial uint64) *rrdp.Document {
 	for _, publisher := range s.Publishers {
 		maps.Copy(objects, publisher.Objects)
 	}
-	undoDeltas(objects, deltas)
+	for _, delta := range slices.Backward(deltas) {
+		for uri := range delta.After {
+			delete(objects, uri)
+		}
+		maps.Copy(objects, delta.Before)
+	}
 	return &rrdp.Document{IsSnapshot: true, SessionID: s.SessionID, Serial: serial, Changes: publication.DiffObjects(nil, objects)}
 }
 
 // buildUpdate returns the document that brings a client from cursor to the current serial.
-func (s *state) buildUpdate(cursor rrdp.Cursor) *rrdp.Document {
+func (s *state) buildUpdate(cursor rrdp.Cursor) (_ document, isSnapshot bool) {
 	deltas, isRetained := s.listDeltasAfter(cursor.Position.Serial)
 	expectedHash := s.History.Hash
 	if len(deltas) > 0 {
 		expectedHash = deltas[0].PreviousHistoryHash
 	}
 	if !isRetained || cursor.HistoryHash != expectedHash {
-		return s.buildSnapshot(s.Position.Serial)
+		return s.buildSnapshot(s.Position.Serial), true
 	}
-	return s.mergeDeltas(s.Position.Serial, deltas)
+	merged := &rrdp.MergedDelta{SessionID: s.SessionID, Serial: s.Position.Serial, Parts: make([]*rrdp.PreparedDelta, len(deltas))}
+	for index, delta := range deltas {
+		merged.Parts[index] = delta.getPrepared()
+	}
+	return merged, false
 }
 
 // buildNotification hashes the whole snapshot, so it runs only when a standard client asks.

@@ -139,6 +139,15 @@ func (s *state) describeLease(asn uint32, stored leaseState, request api.LeaseRe
 // commitLeased is commitCommand for a write of the calling CA, which must name the current lease.
 // A network that has never acquired one writes without, as a standard RFC 8181 client does.
 func (r *replica) commitLeased(request *http.Request, buildCommand func(*state) (*command, error)) (*state, error) {
+	buildLeased, err := requireLease(request, buildCommand)
+	if err != nil {
+		return nil, err
+	}
+	return r.commitCommand(request.Context(), buildLeased)
+}
+
+// requireLease returns buildCommand with the precondition of commitLeased.
+func requireLease(request *http.Request, buildCommand func(*state) (*command, error)) (func(*state) (*command, error), error) {
 	var lease api.LeaseID
 	if header := request.Header.Get(api.HeaderLease); header != "" {
 		if err := json.Unmarshal([]byte(header), &lease); err != nil {
@@ -146,7 +155,7 @@ func (r *replica) commitLeased(request *http.Request, buildCommand func(*state) 
 		}
 	}
 	asn := httpapi.GetCaller(request).ASN
-	return r.commitCommand(request.Context(), func(current *state) (*command, error) {
+	return func(current *state) (*command, error) {
 		if stored := current.getPublisher(asn).Lease; stored.ID != lease {
 			return nil, httpapi.Errorf(http.StatusConflict, "this CA is superseded: %s holds the lease of AS%d", stored.Holder, asn)
 		}
@@ -155,7 +164,7 @@ func (r *replica) commitLeased(request *http.Request, buildCommand func(*state) 
 			proposal.ASN, proposal.Lease = asn, lease
 		}
 		return proposal, err
-	})
+	}, nil
 }
 
 func checkRecordSize(record api.MemberRecord) error {

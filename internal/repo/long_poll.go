@@ -54,18 +54,40 @@ func convertSeconds(seconds float64) time.Duration {
 // readAfterLongPoll is readConfirmed once hasNews accepts a state, or wait has passed. It ends early on a replica
 // that has lost its quorum, so that the client moves to another.
 func (r *replica) readAfterLongPoll(ctx context.Context, wait time.Duration, hasNews func(*state) bool) (*replicaView, error) {
-	return r.readAfterWatch(ctx, wait, hasNews, func() <-chan struct{} { return nil })
+	return r.readAfterWatch(ctx, wait, hasNews, watchNothing)
+}
+
+func watchNothing() <-chan struct{} { return nil }
+
+// readLaterState is readAfterLongPoll for a hasNews that, within epoch, accepts only a state that is ahead of the client.
+// That needs no confirmation: every applied state is committed, and the client polls again.
+func (r *replica) readLaterState(ctx context.Context, wait time.Duration, epoch uint64, hasNews func(*state) bool) (*replicaView, error) {
+	view, isConfirmed, err := r.waitForNews(ctx, wait, hasNews, watchNothing)
+	if isConfirmed || err != nil || wait > 0 && hasLeader(view) && view.state.Position.Epoch == epoch && view.state.hasLedger() {
+		return view, err
+	}
+	return r.readConfirmed(ctx)
 }
 
 // readAfterWatch is readAfterLongPoll for a hasNews that also depends on something outside the state, whose changes watch reports.
 func (r *replica) readAfterWatch(
 	ctx context.Context, wait time.Duration, hasNews func(*state) bool, watch func() <-chan struct{},
 ) (*replicaView, error) {
+	if view, isConfirmed, err := r.waitForNews(ctx, wait, hasNews, watch); isConfirmed || err != nil {
+		return view, err
+	}
+	return r.readConfirmed(ctx)
+}
+
+// waitForNews returns a confirmed view once wait has passed. Any other view has news or no leader, unless wait is 0.
+func (r *replica) waitForNews(
+	ctx context.Context, wait time.Duration, hasNews func(*state) bool, watch func() <-chan struct{},
+) (view *replicaView, isConfirmed bool, err error) {
 	changed := watch()
 	timeout := time.NewTimer(min(wait, rrdp.MaxWait))
 	defer timeout.Stop()
 	read := &sharedRead{}
-	for view := r.view.Load(); wait > 0 && hasLeader(view) && !hasNews(view.state); view = r.view.Load() {
+	for view = r.view.Load(); wait > 0 && hasLeader(view) && !hasNews(view.state); view = r.view.Load() {
 		select {
 		case <-view.replaced:
 		case <-changed:
@@ -73,10 +95,10 @@ func (r *replica) readAfterWatch(
 		case <-timeout.C:
 			read = r.joinSharedRead()
 		case <-read.done:
-			return read.view, read.err
+			return read.view, true, read.err
 		case <-ctx.Done():
-			return nil, r.explainUnavailability()
+			return nil, false, r.explainUnavailability()
 		}
 	}
-	return r.readConfirmed(ctx)
+	return view, false, nil
 }

@@ -47,21 +47,22 @@ type replica struct {
 	// isReplacing is true from before checkConcurrentReplacements until the replacement's request ends.
 	isReplacing atomic.Bool
 
-	process         *daemon.Daemon
-	id              uint64
-	cycle           model.Cycle
-	electionTimeout time.Duration
-	transport       *transport
-	reports         *report.Server
-	revocations     *revocations.Server
-	events          chan func()
-	view            atomic.Pointer[replicaView]
-	usages          usageCache
-	rates           writeRates
-	presence        caPresence
-	sharedReads     readScheduler
-	reportStream    reportStream
-	isDiskFailing   atomic.Bool
+	process          *daemon.Daemon
+	id               uint64
+	cycle            model.Cycle
+	electionTimeout  time.Duration
+	transport        *transport
+	reports          *report.Server
+	revocations      *revocations.Server
+	events           chan func()
+	view             atomic.Pointer[replicaView]
+	usages           usageCache
+	rates            writeRates
+	presence         caPresence
+	sharedReads      readScheduler
+	lastConfirmation atomic.Pointer[confirmation]
+	reportStream     reportStream
+	isDiskFailing    atomic.Bool
 	// isUpgradeLost means that a client has data of a later format version than the repository has.
 	isUpgradeLost atomic.Bool
 	// servedNanoseconds is how long the replica has had a leader in the current epoch.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/node/httpapi"
 )
 
@@ -42,6 +43,7 @@ func hasLeader(view *replicaView) bool { return view.leaderID != 0 }
 func (r *replica) readConfirmed(ctx context.Context) (*replicaView, error) {
 	ctx, cancel := r.limitRequest(ctx)
 	defer cancel()
+	started := confirmation{r.view.Load().state.Position.Epoch, clock.Now()}
 	batch := make(chan chan struct{}, 1)
 	err := r.submitEvent(ctx, func() {
 		number := r.node.RequestRead()
@@ -54,6 +56,7 @@ func (r *replica) readConfirmed(ctx context.Context) (*replicaView, error) {
 		select {
 		case confirmed = <-batch:
 		case <-confirmed:
+			r.lastConfirmation.Store(&started)
 			return r.waitForView(ctx, hasLeader)
 		case <-ctx.Done():
 			err = r.explainUnavailability()
@@ -87,16 +90,36 @@ func (r *replica) monitorQuorum(ctx context.Context) error {
 // if there is nothing to do. It starts again after a conflicting write or a lost proposal.
 // It returns a state in which the command is in effect.
 func (r *replica) commitCommand(ctx context.Context, buildCommand func(*state) (*command, error)) (*state, error) {
+	return r.commitFromView(ctx, nil, buildCommand)
+}
+
+// commitLogWrite is commitCommand whose first attempt needs no confirmed read; see writeBasis.
+func (r *replica) commitLogWrite(ctx context.Context, buildCommand func(*state) (*command, error)) (*state, error) {
+	if view := r.view.Load(); hasLeader(view) {
+		return r.commitFromView(ctx, view, buildCommand)
+	}
+	return r.commitCommand(ctx, buildCommand)
+}
+
+// commitFromView first builds on unconfirmed, unless that is nil.
+func (r *replica) commitFromView(
+	ctx context.Context, unconfirmed *replicaView, buildCommand func(*state) (*command, error),
+) (_ *state, err error) {
 	var slot proposalSlot
 	defer func() { slot.release() }()
-	for mayBeApplied := false; ; {
-		view, err := r.readConfirmed(ctx)
-		if err != nil {
-			return nil, err
+	for mayBeApplied := false; ; unconfirmed = nil {
+		view := unconfirmed
+		if view == nil {
+			if view, err = r.readConfirmed(ctx); err != nil {
+				return nil, err
+			}
 		}
 		proposal, err := buildCommand(view.state)
 		if proposal != nil && err == nil && !proposal.continuesUpload() {
 			err = r.rates.checkRate(proposal.ASN, proposal.classifyWrite(), time.Now())
+		}
+		if unconfirmed != nil && (err != nil || !view.state.addWriteBasis(proposal)) {
+			continue
 		}
 		if err != nil && mayBeApplied { // A refusal would claim that nothing was applied.
 			return nil, httpapi.Errorf(http.StatusServiceUnavailable, "outcome of the write is unknown: %v", err)

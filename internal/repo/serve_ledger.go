@@ -178,7 +178,8 @@ func (r *replica) readLedgerPage(request *http.Request, read api.LedgerRead) (pa
 		defer r.presence.trackRead(request.Context(), caller.ASN)()
 	}
 	unread := read.Query
-	current, err := requireLedger(r.readAfterLongPoll(request.Context(), convertSeconds(read.WaitSeconds), func(current *state) bool {
+	wait := convertSeconds(read.WaitSeconds)
+	current, err := requireLedger(r.readLaterState(request.Context(), wait, read.Epoch, func(current *state) bool {
 		entries, next := current.Ledger.ListEntries(unread, 1)
 		unread.After = max(unread.After, next)
 		return len(entries) > 0 || !current.hasLedger() || current.Position.Epoch != read.Epoch

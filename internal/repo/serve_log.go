@@ -133,19 +133,19 @@ func (s *writeServer) writeLog(request *http.Request) (result publication.LogRes
 		return result, err
 	}
 	s.waitForFirstCertificate(request.Context(), write.Log.ASN)
+	isPiece := true
+	buildCommand := func(current *state) (*command, error) {
+		result = publication.LogResult{}
+		proposal, err := s.buildLogWrite(current, write, &result)
+		isPiece = proposal != nil && len(proposal.Log.Piece) > 0
+		return proposal, err
+	}
+	if !write.WithoutLease {
+		buildCommand, err = requireLease(request, buildCommand)
+	}
 	var committed *state
-	for isPiece := true; isPiece && err == nil; {
-		buildCommand := func(current *state) (*command, error) {
-			result = publication.LogResult{}
-			proposal, err := s.buildLogWrite(current, write, &result)
-			isPiece = proposal != nil && len(proposal.Log.Piece) > 0
-			return proposal, err
-		}
-		if write.WithoutLease {
-			committed, err = s.replica.commitCommand(request.Context(), buildCommand)
-		} else {
-			committed, err = s.replica.commitLeased(request, buildCommand)
-		}
+	for isPiece && err == nil {
+		committed, err = s.replica.commitLogWrite(request.Context(), buildCommand)
 	}
 	switch {
 	case errors.As(err, &result.ObjectRefusal):
@@ -156,7 +156,7 @@ func (s *writeServer) writeLog(request *http.Request) (result publication.LogRes
 	case err != nil:
 		return result, err
 	default:
-		result.Position = committed.Position
+		result.Position, result.LedgerPosition = committed.Position, committed.Ledger.GetMember(write.Log.ASN).LastPosition
 		if len(write.Objects) > 0 && !result.IsConflict {
 			s.acceptedCount.Add(1)
 		}

@@ -89,14 +89,14 @@ func writeContent(writer http.ResponseWriter, contentType string, content []byte
 	_, _ = writer.Write(content) // A failure means that the client disconnected.
 }
 
-func writeDocument(writer http.ResponseWriter, document *rrdp.Document, isAuthenticated bool) {
+func writeDocument(writer http.ResponseWriter, content document, isAuthenticated bool) {
 	writer.Header().Set("Content-Type", xmlContentType)
 	// The deadline keeps a client that does not read from retaining an old state.
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
 	if isAuthenticated {
 		writer = deadlineRenewingWriter{writer}
 	}
-	_ = document.Encode(writer) // A failure means that the client disconnected.
+	_ = content.Encode(writer) // A failure means that the client disconnected.
 }
 
 // deadlineRenewingWriter applies transferTimeout to each write instead of the whole response.
@@ -148,20 +148,35 @@ func (s *rrdpServer) newFileHandler(build func(*state, uint64) *rrdp.Document) e
 			return err
 		}
 		writer.Header().Set("Cache-Control", "max-age=86400, immutable")
-		return s.downloads.serveDocument(writer, request, func() *rrdp.Document {
+		return s.downloads.serveDocument(writer, request, func() document {
 			serial, err := strconv.ParseUint(request.PathValue("serial"), 10, 64)
 			if err != nil || request.PathValue("session") != view.state.SessionID {
 				return nil
 			}
-			return build(view.state, serial)
+			if file := build(view.state, serial); file != nil {
+				return file
+			}
+			return nil
 		})
 	}
 }
 
 func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Request) error {
-	view, err := s.replica.readServable(request)
+	query := request.URL.Query()
+	cursor := rrdp.ParseCursor(query)
+	var held model.Position
+	if query.Has(rrdp.ParameterRecent) {
+		held = cursor.Position
+	}
+	view, age, err := s.replica.readRecent(request.Context(), held)
+	if err == nil {
+		err = s.replica.checkServable(request, view)
+	}
 	if err != nil {
 		return err
+	}
+	if age > 0 {
+		writer.Header().Set(rrdp.HeaderReadAge, age.String())
 	}
 	current, attestation, err := s.attestation.getLatest(s.replica, view.state.Position.Epoch, s.signPosition)
 	if err != nil {
@@ -174,20 +189,18 @@ func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Reque
 	writer.Header().Set(api.HeaderTrustHash, current.Trust.formatHash())
 	records := s.replica.getRevocations(current)
 	writer.Header().Set(rrdp.HeaderRevocationCursor, records.GetEnd().String())
-	query := request.URL.Query()
-	cursor := rrdp.ParseCursor(query)
 	s.detectRollback(request, cursor.Position, current.Position)
-	return s.downloads.serveDocument(writer, request, func() *rrdp.Document {
-		document := current.buildUpdate(cursor)
+	return s.downloads.serveDocument(writer, request, func() document {
+		content, isSnapshot := current.buildUpdate(cursor)
 		known, notices := query.Get(rrdp.ParameterEndedOrigins), s.endedOrigins.getValue(current, records, buildEndedOrigins)
 		notices = s.signingStops.addStops(notices, &current.Ledger, s.replica.cycle, s.replica.clock.GetTime())
 		if query.Has(rrdp.ParameterNotices) {
 			known, notices = query.Get(rrdp.ParameterNotices), s.previousNotices.getValue(current, records, buildPreviousNotices)
 		}
-		if known != "" && (document.IsSnapshot || known != strconv.FormatUint(notices.Version, 10)) {
+		if known != "" && (isSnapshot || known != strconv.FormatUint(notices.Version, 10)) {
 			writeNotices(writer, notices)
 		}
-		return document
+		return content
 	})
 }
 
@@ -227,7 +240,7 @@ func (s *rrdpServer) waitForChange(request *http.Request) (model.Position, error
 		return model.Position{}, httpapi.Errorf(http.StatusBadRequest, "timeout: %w", err)
 	}
 	after := rrdp.ParseCursor(query).Position
-	view, err := s.replica.readAfterLongPoll(request.Context(), timeout, func(current *state) bool {
+	view, err := s.replica.readLaterState(request.Context(), timeout, after.Epoch, func(current *state) bool {
 		return current.Position.Compare(after) > 0
 	})
 	if err != nil {

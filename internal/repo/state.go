@@ -45,7 +45,7 @@ type state struct {
 	HostingLease leaseState
 	// ForeignPeerRouters holds sorted reporter IDs; see storeForeignPeers.
 	ForeignPeerRouters []uint64
-	// IsRepublishing withholds RRDP after `repo recover`; see readServable.
+	// IsRepublishing withholds RRDP after `repo recover`; see checkServable.
 	IsRepublishing bool
 	// RecoveredAt is the last recovery of a state without a ledger, which may have lost one. No command depends on it.
 	RecoveredAt time.Time
@@ -85,6 +85,8 @@ type command struct {
 	ASN       uint32
 	// Lease must be the current lease of ASN, except in a Replacement.
 	Lease api.LeaseID
+	// Basis, unless it is nil, must be the current one of ASN.
+	Basis *writeBasis
 	// Ledger is applied together with the rest of the command.
 	Ledger *ledgerCommand
 	// Log may come with a Publication, a Roster and a Record. Otherwise at most one of the following is set.
@@ -126,7 +128,8 @@ func (s *state) getPublisher(asn uint32) publisher {
 func (s *state) applyCommand(command *command) *state {
 	// A publication that was validated before the ledger started would be missing from it.
 	isUnobserved := command.Publication != nil && command.Ledger == nil && s.hasLedger()
-	if command.Epoch != s.Position.Epoch || isUnobserved || !s.acceptsLedgerCommand(command.Ledger) {
+	isOutdated := command.Basis != nil && *command.Basis != s.getWriteBasis(command.ASN)
+	if command.Epoch != s.Position.Epoch || isUnobserved || isOutdated || !s.acceptsLedgerCommand(command.Ledger) {
 		return s
 	}
 	next := s.applyChange(command)

@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -124,12 +125,16 @@ func TestHistoryRebuildsEveryRetainedSerial(t *testing.T) {
 		if !reflect.DeepEqual(current.buildSnapshot(cursor.Position.Serial).Changes, publication.DiffObjects(nil, earlier)) {
 			t.Fatalf("snapshot of %+v differs from the objects at that time", cursor)
 		}
-		update := current.buildUpdate(cursor)
+		var text bytes.Buffer
+		merged, _ := current.buildUpdate(cursor)
+		require.NoError(t, merged.Encode(&text))
+		update := testutil.Must(rrdp.DecodeDocument(&text))
+		slices.SortFunc(update.Changes, func(left, right publication.Change) int { return strings.Compare(left.URI, right.URI) })
 		if update.IsSnapshot || !reflect.DeepEqual(update.Changes, publication.DiffObjects(earlier, objects)) {
 			t.Fatalf("update from %+v is not the difference to the current objects", cursor)
 		}
 		cursor.HistoryHash = "mutated"
-		if !current.buildUpdate(cursor).IsSnapshot {
+		if _, isSnapshot := current.buildUpdate(cursor); !isSnapshot {
 			t.Fatalf("update from %+v is not a snapshot", cursor)
 		}
 	}

@@ -59,7 +59,9 @@ type peer struct {
 
 func newTransport(owner *replica, replicas []ReplicaConfig) *transport {
 	newClient := func() *httpapi.Client {
-		return httpapi.NewClient(owner.process.Credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
+		client := httpapi.NewClient(owner.process.Credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
+		client.RequestPriority()
+		return client
 	}
 	client := newClient()
 	client.GetTransport().MaxIdleConnsPerHost = maxIdleConnectionCount

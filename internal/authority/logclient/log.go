@@ -84,6 +84,8 @@ type Change[State any] struct {
 type Result[State any] struct {
 	View     View[State]
 	Position model.Position
+	// LedgerPosition is that of the authority's last ledger entry as of View, or 0 if it is unknown.
+	LedgerPosition uint64
 }
 
 // Log follows one log, and commits to it. It is safe for concurrent use.
@@ -233,7 +235,7 @@ func (l *Log[State]) writeChange(
 	if err != nil || answer.IsConflict {
 		return Result[State]{}, err == nil, err
 	}
-	return Result[State]{next.view, answer.Position}, false, nil
+	return Result[State]{next.view, answer.Position, answer.LedgerPosition}, false, nil
 }
 
 func (l *Log[State]) signChange(base *snapshot[State], change *Change[State]) (content []byte, err error) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pathseal.example/pathseal/internal/authority"
@@ -56,6 +57,8 @@ type committer struct {
 	stored decisions
 	// ledgerRevision is a revision of the log whose entries the copy of the ledger has. The log's commit lock guards it.
 	ledgerRevision uint64
+	// lastResult belongs to this process's last commit.
+	lastResult atomic.Pointer[logclient.Result[memberlog.State]]
 }
 
 func newCommitter(log *hostLog) *committer {
@@ -233,6 +236,9 @@ func (c *committer) commitChange(
 	if err != nil {
 		return position, admitted, err
 	}
+	if result.LedgerPosition != 0 {
+		c.lastResult.Store(&result)
+	}
 	c.mutex.Lock()
 	if change.Routers != nil {
 		c.stored.routers = taken.routers
@@ -293,12 +299,19 @@ type admission struct {
 	refusal, failure error
 }
 
+// hasEntriesOfOwnCommit reports whether this process has committed revision, and the ledger's long-poll has returned its entries.
+func (c *committer) hasEntriesOfOwnCommit(revision uint64) bool {
+	last := c.lastResult.Load()
+	return last != nil && last.View.Revision == revision &&
+		c.node.Ledger.GetView().GetMember(c.author.Member).LastPosition >= last.LedgerPosition
+}
+
 // admitEntries evaluates entries on the ledger as of revision.
 func (c *committer) admitEntries(ctx context.Context, revision uint64, entries []ledger.Entry) (admitted admission, err error) {
 	if len(entries) == 0 {
 		return admitted, nil
 	}
-	if revision == 0 || revision != c.ledgerRevision {
+	if revision == 0 || revision != c.ledgerRevision && !c.hasEntriesOfOwnCommit(revision) {
 		if err := c.node.Ledger.Synchronize(ctx); err != nil {
 			return admitted, err
 		}

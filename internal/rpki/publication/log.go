@@ -45,7 +45,9 @@ func (w *LogWrite) NeedsLease() bool {
 
 // LogResult is the outcome of a LogWrite. The write is in effect at Position if no other field is set.
 type LogResult struct {
-	Position        model.Position  `json:"position"`
+	Position model.Position `json:"position"`
+	// LedgerPosition is at least that of the authority's last ledger entry that the write has caused.
+	LedgerPosition  uint64          `json:"ledger_position,omitempty"`
 	IsConflict      bool            `json:"conflict,omitempty"`
 	IsLedgerChanged bool            `json:"ledger_changed,omitempty"`
 	LedgerRefusal   *ledger.Refusal `json:"ledger_refusal,omitempty"`

@@ -37,7 +37,7 @@ type Update struct {
 	// Attestation is verified. Its position is never before that of an earlier Update.
 	Attestation model.Attestation
 	SessionID   string
-	// ReadAt is the value of clock.Now before the request was sent.
+	// ReadAt is a value of clock.Now. The update has every write that was acknowledged before it.
 	ReadAt time.Duration
 	// FromSnapshot reports whether the replica sent a snapshot instead of a delta.
 	FromSnapshot bool
@@ -65,7 +65,7 @@ type Mirror struct {
 }
 
 // Client mirrors the repository. Every call fails over across the replicas and has a timeout.
-// Sync, RequestSnapshot and the methods that get or restore the mirror belong to one goroutine;
+// Sync, RequestSnapshot, AllowRecentRead and the methods that get or restore the mirror belong to one goroutine;
 // the other methods are safe for concurrent use.
 type Client struct {
 	// ReadRevocations, if set, must bring the caller's records up to end, a cursor of the replica at baseURL.
@@ -85,6 +85,9 @@ type Client struct {
 	notices   *ledger.Notices
 	// isRestored holds from RestoreMirror until a Sync succeeds.
 	isRestored bool
+	// allowsRecentRead holds from AllowRecentRead until the next Sync. readAt is the last Update.ReadAt.
+	allowsRecentRead bool
+	readAt           time.Duration
 }
 
 // NewClient returns an empty mirror of replicas, each "host:port" or "https://host:port".
@@ -126,6 +129,9 @@ func (c *Client) RequestSnapshot() {
 	c.replicas.PreferNextReplica()
 }
 
+// AllowRecentRead lets the next Sync have an Update.ReadAt of a few seconds before its call, which is two round trips faster.
+func (c *Client) AllowRecentRead() { c.allowsRecentRead = true }
+
 // Sync brings the mirror up to date, normally in one request. An error leaves the mirror unchanged.
 func (c *Client) Sync(ctx context.Context) (*Update, error) {
 	update, err := failover.Call(ctx, c.replicas, 0, func(ctx context.Context, attempt failover.Attempt) (*Update, error) {
@@ -135,9 +141,11 @@ func (c *Client) Sync(ctx context.Context) (*Update, error) {
 		}
 		return update, err
 	})
-	if err != nil {
+	if c.allowsRecentRead = false; err != nil {
 		return nil, err
 	}
+	c.readAt = max(c.readAt, update.ReadAt)
+	update.ReadAt = c.readAt
 	publication.ApplyChanges(c.objects, update.Changes)
 	if c.isRestored {
 		withdrawals := slices.DeleteFunc(update.Changes, func(change publication.Change) bool { return len(change.Content) > 0 })
@@ -206,6 +214,9 @@ func (c *Client) fetchUpdate(ctx context.Context, attempt failover.Attempt, curs
 func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cursor Cursor) (*Update, error) {
 	update := &Update{ReadAt: clock.Now()}
 	url := fmt.Sprintf("%s%s?%s&%s=%d", attempt.BaseURL, PathUpdate, cursor.EncodeQuery(), ParameterEndedOrigins, c.notices.Version)
+	if c.allowsRecentRead {
+		url += "&" + ParameterRecent
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
@@ -219,6 +230,9 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(trailer)
 		return nil, httpapi.Errorf(response.StatusCode, "HTTP %d: %s", response.StatusCode, text)
+	}
+	if age, _ := time.ParseDuration(response.Header.Get(HeaderReadAge)); age > 0 {
+		update.ReadAt -= age
 	}
 	if date := httpapi.ParseDate(response.Header); !date.IsZero() {
 		update.ClockOffset = time.Until(date)

@@ -54,35 +54,65 @@ type Notification struct {
 // Encode streams the document. Its bytes must not change between releases, because replicas
 // publish hashes of files that other replicas serve.
 func (d *Document) Encode(destination io.Writer) error {
-	// A bufio.Writer retains its first error until Flush.
-	writer := bufio.NewWriterSize(destination, 16<<10)
 	root := "delta"
 	if d.IsSnapshot {
 		root = "snapshot"
 	}
-	_, _ = fmt.Fprintf(writer, "<%s xmlns=\"%s\" version=\"1\"", root, namespace)
-	writeAttribute(writer, "session_id", d.SessionID)
-	_, _ = fmt.Fprintf(writer, " serial=\"%d\">\n", d.Serial)
+	return writeDocument(destination, root, d.SessionID, d.Serial, func(writer *bufio.Writer) error {
+		for _, change := range d.Changes {
+			writeStartTag(writer, change)
+			if err := writeRemainder(writer, change); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// EstimateCost returns the size of the objects, each of which counts as at least minObjectBytes.
+func (d *Document) EstimateCost(minObjectBytes int) (byteCount int) {
 	for _, change := range d.Changes {
-		name := "publish"
-		if len(change.Content) == 0 {
-			name = "withdraw"
-		}
-		_, _ = writer.WriteString("<" + name)
-		writeAttribute(writer, "uri", change.URI)
-		if change.OldHash != "" {
-			writeAttribute(writer, "hash", change.OldHash)
-		}
-		_ = writer.WriteByte('>')
-		encoder := base64.NewEncoder(base64.StdEncoding, writer)
-		_, _ = encoder.Write(change.Content)
-		_ = encoder.Close()
-		if _, err := writer.WriteString("</" + name + ">\n"); err != nil {
-			return err
-		}
+		byteCount += max(len(change.Content), minObjectBytes)
+	}
+	return byteCount
+}
+
+func writeDocument(destination io.Writer, root, sessionID string, serial uint64, writeElements func(*bufio.Writer) error) error {
+	// A bufio.Writer retains its first error until Flush.
+	writer := bufio.NewWriterSize(destination, 32<<10)
+	_, _ = fmt.Fprintf(writer, "<%s xmlns=\"%s\" version=\"1\"", root, namespace)
+	writeAttribute(writer, "session_id", sessionID)
+	_, _ = fmt.Fprintf(writer, " serial=\"%d\">\n", serial)
+	if err := writeElements(writer); err != nil {
+		return err
 	}
 	_, _ = writer.WriteString("</" + root + ">\n")
 	return writer.Flush()
+}
+
+func getElementName(change publication.Change) string {
+	if len(change.Content) == 0 {
+		return "withdraw"
+	}
+	return "publish"
+}
+
+func writeStartTag(writer *bufio.Writer, change publication.Change) {
+	_, _ = writer.WriteString("<" + getElementName(change))
+	writeAttribute(writer, "uri", change.URI)
+	if change.OldHash != "" {
+		writeAttribute(writer, "hash", change.OldHash)
+	}
+	_ = writer.WriteByte('>')
+}
+
+// writeRemainder writes the content and the end tag.
+func writeRemainder(writer *bufio.Writer, change publication.Change) error {
+	encoder := base64.NewEncoder(base64.StdEncoding, writer)
+	_, _ = encoder.Write(change.Content)
+	_ = encoder.Close()
+	_, err := writer.WriteString("</" + getElementName(change) + ">\n")
+	return err
 }
 
 func writeAttribute(writer *bufio.Writer, name, value string) {

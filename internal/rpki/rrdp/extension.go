@@ -13,7 +13,7 @@ const (
 	// PathUpdate returns, after a quorum-confirmed read, one delta from the cursor to the current
 	// serial, or the snapshot if the replica's history does not contain the cursor.
 	PathUpdate = "/rrdp/update.xml"
-	// PathWait returns the replica's model.Position once it is after the cursor, or after the
+	// PathWait returns the replica's model.Position once it is after the cursor, which needs no quorum, or after the
 	// duration in the parameter "timeout".
 	PathWait = "/rrdp/wait"
 )
@@ -28,6 +28,8 @@ const (
 	HeaderReplicaCount = "Pathseal-Replica-Count"
 	// HeaderRevocationCursor holds the end of the replica's revocation log, which has every revocation of the attested position.
 	HeaderRevocationCursor = "Pathseal-Revocation-Cursor"
+	// HeaderReadAge, if present, says how long before the response a quorum confirmed the read. See ParameterRecent.
+	HeaderReadAge = "Pathseal-Read-Age"
 	// HeaderNoticesLength, if present, is the length of the ledger.Notices in JSON that precede the document.
 	HeaderNoticesLength = "Pathseal-Notices-Length"
 )
@@ -35,6 +37,9 @@ const (
 // ParameterEndedOrigins, in a query of PathUpdate, is the Version of the client's ledger.Notices. The response has the
 // notices, with only EndedManifests, if theirs is another, or if it is a snapshot. Without the parameter it never has them.
 const ParameterEndedOrigins = "ended_origins"
+
+// ParameterRecent, in a query of PathUpdate, lets a replica that is past the cursor rely on its last quorum-confirmed read.
+const ParameterRecent = "recent"
 
 // ParameterNotices is the same for a cache of release 0.3.0, which gets every list.
 const ParameterNotices = "notices"

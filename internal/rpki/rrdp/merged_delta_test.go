@@ -1,0 +1,24 @@
+package rrdp
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+func TestMergedDeltaStreamsALargePart(t *testing.T) {
+	large := bytes.Repeat([]byte{1}, maxPreparedBytes+1)
+	versions := []map[string][]byte{{"a": {1}, "b": {2}}, {"a": {3}, "c": {4}}, {"a": large, "b": {2}, "d": {5}}}
+	merged := MergedDelta{SessionID: "session", Serial: 3}
+	for index, objects := range versions[1:] {
+		merged.Parts = append(merged.Parts, PrepareDelta(publication.DiffObjects(versions[index], objects)))
+	}
+	var text bytes.Buffer
+	require.NoError(t, merged.Encode(&text))
+	expected := &Document{SessionID: "session", Serial: 3, Changes: publication.DiffObjects(versions[0], versions[2])}
+	require.Equal(t, expected, testutil.Must(DecodeDocument(&text)))
+}
