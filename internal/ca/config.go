@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 )
@@ -57,6 +58,8 @@ type Config struct {
 	ROAs    []ROAConfig    `toml:"roa,omitempty"`
 	ASPAs   []ASPAConfig   `toml:"aspa,omitempty"`
 	Routers []RouterConfig `toml:"router,omitempty"`
+	// Caches is what the routers that join get as their own [[cache]] tables.
+	Caches []api.JoinCache `toml:"cache,omitempty"`
 	// RemovedRouters is written by `ca decommission-router`.
 	RemovedRouters []RouterRemoval `toml:"removed_router,omitempty"`
 }
@@ -123,5 +126,5 @@ func (c *Config) Validate() error {
 			return config.AtIndex(errors.New("[[removed_router]] requires name and time"), "removed_router", index)
 		}
 	}
-	return validateRouters(c.Routers)
+	return cmp.Or(c.validateCaches(), validateRouters(c.Routers))
 }

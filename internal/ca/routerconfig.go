@@ -38,6 +38,11 @@ type RouterConfig struct {
 // IsReporting reports whether the router sends the reports that rollover gates wait for.
 func (r RouterConfig) IsReporting() bool { return !r.StandardRTR && !r.External }
 
+// Validate checks the name, and how the CA reaches the router.
+func (r RouterConfig) Validate() error {
+	return cmp.Or(identity.ValidateName(r.Name), r.validateAccess())
+}
+
 func (r RouterConfig) validateAccess() error {
 	switch {
 	case r.External && r.Address != "":
@@ -62,7 +67,7 @@ func validateRouters(routers []RouterConfig) error {
 	}
 	names := map[string]bool{}
 	for index, router := range routers {
-		if err := cmp.Or(identity.ValidateName(router.Name), router.validateAccess()); err != nil {
+		if err := router.Validate(); err != nil {
 			return fmt.Errorf("router %q: %w", router.Name, config.AtIndex(err, "router", index))
 		}
 		if names[router.Name] {

@@ -98,9 +98,20 @@ func (a Author) PlanStart(state State, applied, file Version) (events []authorit
 // PlanReplacement returns the events that make state equal to file. They end no freeze that a command has set.
 func (a Author) PlanReplacement(state State, file Version) []authority.Event {
 	file.Removals, file.ROAs = nil, file.ROAs.AddPayloads(state.RequestedROAs)
-	applied := Version{Routers: state.Routers, ROAs: state.ROAs, Freeze: state.IsFrozen()}
+	applied := Version{Routers: state.Routers.selectConfigured(file), ROAs: state.ROAs, Freeze: state.IsFrozen()}
 	applied.ASPAs = state.ASPAs.selectConfigured(file.ASPAs)
 	return a.PlanReload(state, applied, file)
+}
+
+// selectConfigured returns the routers with which file is compared: all but those that a request has enrolled and file does not list.
+func (r Routers) selectConfigured(file Version) (selected Routers) {
+	for _, router := range r {
+		if !router.IsRequested || file.Routers.HasRouter(router.Name) {
+			router.IsRequested = false
+			selected = append(selected, router)
+		}
+	}
+	return selected
 }
 
 // DescribeDifferences returns one phrase for each change that PlanReplacement would make.
@@ -120,7 +131,7 @@ func DescribeDifferences(state State, file Version) (differences []string) {
 	} else if !file.Freeze && state.Freeze == FreezeConfigured {
 		differences = append(differences, "resume the schedule")
 	}
-	for _, router := range state.Routers {
+	for _, router := range state.Routers.selectConfigured(file) {
 		if listed, isListed := file.Routers.FindRouter(router.Name); !isListed {
 			differences = append(differences, fmt.Sprintf("decommission router %s (%s)", router.Name, router.describeSettings()))
 		} else if listed != router {
@@ -140,6 +151,8 @@ func (r Router) describeSettings() string {
 	text := r.Address
 	if r.External {
 		text = "external"
+	} else if text == "" {
+		text = "dials_ca"
 	}
 	if r.ASN != 0 {
 		text += fmt.Sprint(", AS", r.ASN)

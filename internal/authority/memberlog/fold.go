@@ -27,6 +27,7 @@ func (s State) ApplyEvents(events []authority.Event) State {
 			}
 		case ledger.KindDecommissioned:
 			s.Routers = s.Routers.removeRouter(event.Router)
+			s.JoinTokens = s.JoinTokens.revokeRouterTokens(event.Router)
 		case KindROAsChanged:
 			change := decodeData[roaChange](event)
 			s.ROAs = s.ROAs.RemovePayloads(change.Removed).AddPayloads(change.Added)
@@ -45,6 +46,8 @@ func (s State) ApplyEvents(events []authority.Event) State {
 			s.Freeze = FreezeNone
 		case KindTLSCertificateRecorded:
 			s.TLSCertificates = applyTLSCertificate(s.TLSCertificates, event)
+		case kindTokenIssued, kindTokenUsed, kindTokenRevoked:
+			s.JoinTokens = s.JoinTokens.applyEvent(event)
 		case KindCertificateIssued, KindCertificateRevoked:
 			s.Certificates = applyCertificateEvent(s.Certificates, event)
 		}

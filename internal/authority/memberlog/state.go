@@ -21,6 +21,8 @@ type Router struct {
 	ASN         uint32 `json:"asn,omitempty"`
 	StandardRTR bool   `json:"standard_rtr,omitempty"`
 	External    bool   `json:"external,omitempty"`
+	// IsRequested means that a request has enrolled the router, so no file needs to list it.
+	IsRequested bool `json:"is_requested,omitempty"`
 }
 
 // Routers is sorted by name, and immutable.
@@ -90,6 +92,7 @@ type State struct {
 	Freeze        Freeze `json:"freeze,omitempty"`
 	// Certificates is in order of issue.
 	Certificates []Certificate `json:"certificates,omitempty"`
+	JoinTokens   JoinTokens    `json:"join_tokens,omitempty"`
 	// TLSCertificates describes the credentials of the member's nodes and operators.
 	TLSCertificates identity.Inventory `json:"tls_certificates,omitempty"`
 }

@@ -24,6 +24,8 @@ const (
 var errQuarantineWithoutEmergency = httpapi.Errorf(http.StatusBadRequest, "quarantine requires emergency")
 
 func (m *member) registerHandlers() {
+	m.registerRouterRequests()
+	m.registerJoinHandlers()
 	mux := m.Daemon.Mux
 	m.registerROAHandlers()
 	allowWrite := httpapi.AllowSameNetwork(identity.RoleOperator)

@@ -271,5 +271,6 @@ func openStandby(ctx context.Context, n *ca.Node) ([]func(context.Context) error
 	}
 	h.connections = acceptRouterConnections(n, nil)
 	n.SetReloadHook(func(reloaded *ca.LoadedConfig) error { return h.applyReload(ctx, reloaded.Version) })
+	refuseJoins(n)
 	return append(h.listTasks(), h.connections.Run), nil
 }

@@ -90,7 +90,8 @@ func (r *Registry) handleUpgrade(writer http.ResponseWriter, request *http.Reque
 	go r.holdConnection(name, connection, certificate) // The return frees the server's buffers and the stack of the handshake.
 }
 
-// admitRouter refuses a router whose earlier connection still answers. So a copy of a router's credentials cannot take its place.
+// admitRouter refuses a router whose earlier connection still answers. Whichever of a router and a copy of its credentials
+// is second, the operator learns of it.
 func (r *Registry) admitRouter(request *http.Request, name string) error {
 	if upgrade := request.Header.Get("Upgrade"); upgrade != protocolName {
 		return httpapi.Errorf(http.StatusUpgradeRequired, "the header Upgrade is %.64q, expected %q", upgrade, protocolName)

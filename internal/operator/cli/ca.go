@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -37,36 +36,6 @@ func runCA(ctx context.Context, configPath string) error {
 		return err
 	}
 	return ca.Roles{TrustAnchor: anchor.Role, Member: member.Role}.Run(ctx, configPath)
-}
-
-func newDecommissionRouterCommand() (command *cobra.Command) {
-	command = newCAFileCommand("decommission-router NAME", "Remove a signing router", 1,
-		func(configPath string, arguments []string) (string, error) {
-			return "Removed. After 'pathseal config reload ca', the CA drains and revokes the router's keys.",
-				enrolment.DecommissionRouter(command.Context(), configPath, arguments[0])
-		})
-	return command
-}
-
-func newEnrolRouterCommand() *cobra.Command {
-	var router ca.RouterConfig
-	command := newCAFileCommand("enrol-router NAME (HOST:PORT | --dials-ca | --external)", "Add a signing router, by TLS name and API address",
-		2,
-		func(configPath string, arguments []string) (string, error) {
-			router.Name = arguments[0]
-			router.Address = strings.Join(arguments[1:], "")
-			nextStep := "the CA delivers the router's first key"
-			if router.External {
-				nextStep = "certify the router's key with 'pathseal rollover enrol'"
-			}
-			return "Enrolled. After 'pathseal config reload ca', " + nextStep + ".", enrolment.EnrolRouter(configPath, router)
-		})
-	command.Args = cobra.RangeArgs(1, 2)
-	command.Flags().BoolVar(&router.DialsCA, "dials-ca", false, "the router connects to the CA, so it needs no inbound port")
-	command.Flags().BoolVar(&router.External, "external", false, "the router is another vendor's and generates its own keys")
-	command.Flags().Var((*asnFlag)(&router.ASN), "asn", "the router's AS number, if it is an additional one of the member")
-	command.Flags().BoolVar(&router.StandardRTR, "standard-rtr", false, "the router uses standard RTR caches and cannot report")
-	return command
 }
 
 // newCAFileCommand returns a command that works on a CA's files and, on success, prints the message that run returns.

@@ -8,6 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/enrolment"
 )
 
@@ -34,13 +36,20 @@ func newHostingCommand(usage, summary string, run func(*cobra.Command, *enrolmen
 func newFederationHostCommand() *cobra.Command {
 	var asn uint32
 	var resources resourceFlags
-	var backupDirectory, identityPath string
+	var backupDirectory, identityPath, operatorName string
 	command := newHostingCommand("host DIR --asn ASN", "Admit a member whose CA the federation runs, or change its resources",
 		func(command *cobra.Command, federation *enrolment.Federation, hosts *enrolment.Hosts) error {
+			hasOperator := command.Flags().Changed("operator")
+			if err := identity.ValidateName(operatorName); hasOperator && err != nil {
+				return config.InputErrorf("--operator: %w", err)
+			}
 			if backupDirectory == "" {
 				certify := func(change enrolment.ResourceChange) error { return hosts.HostMember(command.Context(), asn, change) }
 				if err := resources.certifyMember(command, federation, asn, certify); err != nil {
 					return err
+				}
+				if hasOperator {
+					return printFirstToken(command, hosts, asn, operatorName)
 				}
 				return printMessage(command, "AS%d is hosted.", asn)
 			}
@@ -55,12 +64,24 @@ func newFederationHostCommand() *cobra.Command {
 		})
 	addASNFlag(command, &asn)
 	resources.addFlags(command)
+	command.Flags().StringVar(&operatorName, "operator", "", "print a token with which the member's operator `NAME` joins")
 	command.Flags().StringVar(&backupDirectory, "backup", "", "take the keys of an existing member from this `DIR` of 'ca backup'")
 	command.Flags().StringVar(&identityPath, "identity", "", "`FILE` with the private age key of an encrypted backup")
-	for _, name := range []string{"prefix", "prefix-file", "additional-asn", "replace"} {
+	for _, name := range []string{"prefix", "prefix-file", "additional-asn", "replace", "operator"} {
 		command.MarkFlagsMutuallyExclusive("backup", name)
 	}
 	return command
+}
+
+// printFirstToken names every process of --server in the token, also one that is down.
+func printFirstToken(command *cobra.Command, hosts *enrolment.Hosts, asn uint32, operatorName string) error {
+	request := api.JoinTokenRequest{Role: identity.RoleOperator, Name: operatorName, Lifetime: config.Duration(defaultTokenLifetime)}
+	request.Addresses, _ = command.Flags().GetStringSlice("server") // The flag exists.
+	token, err := hosts.CreateToken(command.Context(), asn, request)
+	if err != nil {
+		return err
+	}
+	return printNewToken(command, token, request.Addresses)
 }
 
 func newFederationExportCommand() *cobra.Command {

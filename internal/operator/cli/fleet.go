@@ -3,9 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,9 +41,9 @@ func newFleetCommand(
 	flags := command.Flags()
 	flags.StringVar(&options.labDirectory, "lab", "", "lab `DIR` (default $PATHSEAL_LAB)")
 	flags.StringSliceVar(&options.servers, "server", nil,
-		"API `URL` of a daemon; repeat it or separate by commas (default $PATHSEAL_SERVER)")
+		"API `URL` of a daemon; repeat it or separate by commas (default $PATHSEAL_SERVER, or the file servers of --credentials)")
 	flags.StringVar(&options.credentialsDirectory, "credentials", "",
-		"`DIR` with an operator's ca.pem, cert.pem and key.pem (default $PATHSEAL_CREDENTIALS)")
+		"`DIR` with an operator's ca.pem, cert.pem and key.pem (default $PATHSEAL_CREDENTIALS, or ~/.config/pathseal)")
 	flags.DurationVar(&options.timeout, "request-timeout", time.Minute, "time limit of each request")
 	return command
 }
@@ -65,11 +63,10 @@ func newRouterQueryCommand(
 }
 
 func (o fleetOptions) openFleet(command *cobra.Command) (_ *fleet.Fleet, finishRenewal func(), _ error) {
-	if o.labDirectory == "" && len(o.servers) == 0 {
-		o.labDirectory = os.Getenv("PATHSEAL_LAB")
-		o.servers = strings.Fields(strings.ReplaceAll(os.Getenv("PATHSEAL_SERVER"), ",", " "))
+	if err := o.applyDefaults(); err != nil {
+		return nil, nil, err
 	}
-	credentialsDirectory := cmp.Or(o.credentialsDirectory, os.Getenv("PATHSEAL_CREDENTIALS"))
+	credentialsDirectory := o.credentialsDirectory
 	switch {
 	case (o.labDirectory == "") == (len(o.servers) == 0):
 		return nil, nil, config.InputErrorf("set exactly one of --lab (PATHSEAL_LAB) and --server (PATHSEAL_SERVER)")

@@ -41,7 +41,8 @@ func newRootCommand() *cobra.Command {
 		newPeerCommand(), newViewCommand(), newHealthCommand(), newDashboardCommand())
 	addSection(root, "Daemons", newGroupCommand("router", "Run a BGP router", newRunCommand(router.Run)),
 		newCacheCommand(), newCACommand(), newRepoCommand())
-	addSection(root, "Deployment", newFederationCommand(), newMemberCommand(), newTLSCommand(), newConfigCommand())
+	addSection(root, "Deployment", newJoinCommand(), newTokenCommand(), newFederationCommand(), newMemberCommand(),
+		newTLSCommand(), newConfigCommand())
 	return root
 }
 

@@ -82,14 +82,14 @@ func TestManualListsEveryCommand(t *testing.T) {
 }
 
 func TestExternalEnrolmentNamesAnExistingCommand(t *testing.T) {
-	source, err := os.ReadFile("ca.go")
+	source, err := os.ReadFile("ca_router.go")
 	matches := regexp.MustCompile(`'pathseal ([a-z-]+) ([a-z-]+)`).FindAllStringSubmatch(string(source), -1)
 	if err != nil || len(matches) == 0 {
-		t.Fatalf("ca.go names %d commands, error %v", len(matches), err)
+		t.Fatalf("ca_router.go names %d commands, error %v", len(matches), err)
 	}
 	for _, match := range matches {
 		if command, _, err := newRootCommand().Find(match[1:]); err != nil || command.Name() != match[2] {
-			t.Errorf("ca.go names the unknown command %q", match[1:])
+			t.Errorf("ca_router.go names the unknown command %q", match[1:])
 		}
 	}
 }

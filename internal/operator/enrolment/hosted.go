@@ -32,8 +32,9 @@ const stagingDirectoryName = "staging"
 
 // Hosts is the federation's access to the processes that host members' CAs. Close releases it.
 type Hosts struct {
-	federation *Federation
-	client     *httpapi.Client
+	federation  *Federation
+	credentials *identity.Credentials
+	client      *httpapi.Client
 	// Addresses lists the processes that have answered, and Members what the first active one, or else the first one, has said.
 	Addresses []string
 	Members   []api.HostedMember
@@ -51,7 +52,8 @@ func (f *Federation) OpenHosts(ctx context.Context, addresses []string) (*Hosts,
 	if err != nil {
 		return nil, err
 	}
-	h := &Hosts{federation: f, client: httpapi.NewClient(credentials, identity.AcceptRole(identity.FederationASN, identity.RoleHostedCA))}
+	h := &Hosts{federation: f, credentials: credentials}
+	h.client = httpapi.NewClient(credentials, identity.AcceptRole(identity.FederationASN, identity.RoleHostedCA))
 	for _, address := range addresses {
 		if err := daemon.ValidateAddress("--server", address); err != nil {
 			return nil, &config.InputError{Err: err}

@@ -1,0 +1,153 @@
+package member
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/x509"
+	"net"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/authority/memberlog"
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/jointoken"
+)
+
+const maxJoinRequestBytes = 4 << 10
+
+// loadJoinSettings returns the answer to a host of role, without its certificate.
+func (m *member) loadJoinSettings(role identity.Role) (response api.JoinResponse, err error) {
+	settings, directory := m.GetLoadedConfig(), filepath.Dir(m.Settings.KeyFile.String())
+	response.Cycle = settings.Cycle
+	issuer, err := identity.LoadAuthority(directory)
+	if err == nil {
+		response.RootPEM = issuer.RootPEM()
+	}
+	switch {
+	case err != nil:
+	case role == identity.RoleRouter && len(settings.Caches) == 0:
+		return response, httpapi.Errorf(http.StatusPreconditionFailed,
+			"this CA's configuration has no [[cache]] for a joining router: add the federation's caches, and reload it")
+	case role == identity.RoleRouter:
+		response.Caches = settings.Caches
+	case role == identity.RoleCache:
+		response.Repository = settings.Repository
+		response.TAL, err = config.ReadText(filepath.Join(directory, ca.TALFileName), ca.MaxPEMBytes)
+	}
+	if err != nil {
+		return response, httpapi.Errorf(http.StatusPreconditionFailed, "this CA's authority directory is incomplete: %v", err)
+	}
+	return response, nil
+}
+
+// checkToken returns the token of input if key may use it, or has used it. Otherwise the error names the cause.
+func (m *member) checkToken(state memberlog.State, input api.JoinRequest, key *x509.CertificateRequest) (memberlog.JoinToken, error) {
+	token, isKnown := state.JoinTokens.FindToken(jointoken.Secret(input.Secret).ComputeDigest())
+	refuseToken := func(format string, arguments ...any) (memberlog.JoinToken, error) {
+		return token, httpapi.Errorf(http.StatusGone, format, arguments...)
+	}
+	credentials, expiresAt := m.Daemon.Credentials, cmp.Or(token.ExpiresAt, input.ExpiresAt)
+	switch use := token.Use; {
+	case use != nil && !bytes.Equal(use.PublicKey, key.RawSubjectPublicKeyInfo):
+		return refuseToken("the token was already used at %s from %s", use.Time.Format(time.RFC3339), use.Address)
+	case use != nil && !m.Repository.EstimateTime().Before(expiresAt):
+		return refuseToken("the token expired at %s, after this host's interrupted use: create another, for a router with --replace",
+			expiresAt.Format(time.RFC3339))
+	case !m.Repository.EstimateTime().Before(expiresAt):
+		return refuseToken("the token expired at %s", expiresAt.UTC().Format(time.RFC3339))
+	case !isKnown:
+		return refuseToken("the CA of AS%d does not know this token", m.Settings.ASN)
+	case token.IsRevoked:
+		return refuseToken("the token was revoked, by a command or by the decommissioning of its router")
+	case use != nil && credentials.CheckChainRevocation(identity.DecodeChain(use.CertificatePEM)) != nil:
+		return refuseToken("the token was already used, and the credentials that it gave are revoked")
+	case use != nil:
+		return token, nil
+	case credentials.CheckChainRevocation(token.CreatorChain) != nil:
+		return refuseToken("the token was revoked with the credentials of its creator, %s", token.CreatedBy)
+	}
+	return token, checkRouterName(state, token)
+}
+
+func readJoinRequest(request *http.Request) (input api.JoinRequest, key *x509.CertificateRequest, err error) {
+	if err := httpapi.ReadJSON(request, maxJoinRequestBytes, &input); err != nil {
+		return input, nil, err
+	}
+	if key, err = x509.ParseCertificateRequest(input.CertificateRequest); err != nil || len(input.Secret) != len(jointoken.Secret{}) {
+		return input, nil, httpapi.Errorf(http.StatusBadRequest, "secret or certificate_request is malformed")
+	}
+	return input, key, nil
+}
+
+// handleJoin needs no client certificate. A request without a valid token reaches neither the disk nor the repository.
+func (m *member) handleJoin(request *http.Request) (response api.JoinResponse, err error) {
+	input, key, err := readJoinRequest(request)
+	if err != nil {
+		return response, err
+	}
+	if lease := m.Lease.GetStatus(); lease.State != api.LeaseActive || lease.Error != "" || !m.waitForRecovery(request.Context()) {
+		return response, httpapi.Errorf(http.StatusServiceUnavailable, "this CA does not reach the repository")
+	}
+	state, _ := m.log.getState()
+	token, err := m.checkToken(state, input, key)
+	if described := m.describeToken(token); token.Digest != "" {
+		httpapi.SetActor(request, described.Holder.String())
+		httpapi.DescribeWrite(request, "token", described.ID, "created_by", token.CreatedBy)
+	}
+	if err != nil {
+		return response, err
+	}
+	if err := key.CheckSignature(); err != nil {
+		return response, httpapi.Errorf(http.StatusBadRequest, "certificate_request: %w", err)
+	}
+	if response, err = m.loadJoinSettings(token.Role); err != nil {
+		return response, err
+	}
+	if token.Use == nil {
+		if token, err = m.useToken(request, input, key, token); err != nil {
+			return api.JoinResponse{}, err
+		}
+	}
+	response.CertificatePEM, response.RouterASN = token.Use.CertificatePEM, token.RouterASN
+	return response, nil
+}
+
+// useToken returns token with its use. That and a router's enrolment are one commit, which precedes the certificate's release.
+func (m *member) useToken(
+	request *http.Request, input api.JoinRequest, key *x509.CertificateRequest, token memberlog.JoinToken,
+) (memberlog.JoinToken, error) {
+	chain, err := m.GetTLSIssuer().IssueCertificate(request.Context(), identity.LeafRequest{
+		Role: token.Role, Name: token.Name, PublicKey: key.PublicKey,
+	})
+	if err != nil {
+		return token, err
+	}
+	use := memberlog.TokenUse{
+		Time: m.Repository.EstimateTime().UTC(), PublicKey: key.RawSubjectPublicKeyInfo, CertificatePEM: chain.CertificatePEM,
+	}
+	use.Address, _, _ = net.SplitHostPort(request.RemoteAddr)
+	author := memberlog.Author{Member: m.Settings.ASN, Actor: token.CreatedBy}
+	err = m.commitPlan(request.Context(), func(state memberlog.State) (events []authority.Event, err error) {
+		if token, err = m.checkToken(state, input, key); err != nil || token.Use != nil {
+			return nil, err
+		}
+		if token.Use = &use; token.Role == identity.RoleRouter {
+			events, err = planEnrolment(author, state, memberlog.Router{Name: token.Name, ASN: token.RouterASN})
+		}
+		return append(events, author.UseToken(token.Digest, use)), err
+	})
+	return token, err
+}
+
+// refuseJoins makes a standby tell a joining host, which has no certificate, to try the next CA.
+func refuseJoins(n *ca.Node) {
+	httpapi.HandleQuery(n.Daemon.Mux, "POST "+api.PathJoin, httpapi.AllowPublic, func(*http.Request) (struct{}, error) {
+		return struct{}{}, httpapi.Errorf(http.StatusConflict, "this CA is a standby")
+	})
+}
