@@ -88,9 +88,6 @@ type fabric struct {
 }
 
 func newFabric(t *testing.T) *fabric {
-	f := &fabric{workspace: newWorkspace(t)}
-	f.runProgram(t, programIP, "link", "set", "lo", "up")
-	f.runProgram(t, programIP, "address", "add", "192.0.2.254/24", "dev", "lo")
 	relationships, origins, routers, links := "", "", "name,asn,signing\n", "router_a,router_b\n"
 	for _, n := range listNetworks() {
 		routers += fmt.Sprintf("%s,%d,%t\n", n.getRouterName(), n.getASN(), !n.isLegacy())
@@ -102,9 +99,17 @@ func newFabric(t *testing.T) *fabric {
 			links += fmt.Sprintf("%s,%s\n", provider.getRouterName(), n.getRouterName())
 		}
 	}
-	for name, content := range map[string]string{
-		"as-rel.txt": relationships, "pfx2as.txt": origins, "routers.csv": routers, "links.csv": links,
-	} {
+	f := initializeFabric(t, map[string]string{"as-rel.txt": relationships, "pfx2as.txt": origins, "routers.csv": routers, "links.csv": links})
+	f.connectOtherImplementations()
+	return f
+}
+
+// initializeFabric creates a lab from the files of a topology, and makes 192.0.2.0/24 local.
+func initializeFabric(t *testing.T, topologyFiles map[string]string) *fabric {
+	f := &fabric{workspace: newWorkspace(t)}
+	f.runProgram(t, programIP, "link", "set", "lo", "up")
+	f.runProgram(t, programIP, "address", "replace", "192.0.2.254/24", "dev", "lo")
+	for name, content := range topologyFiles {
 		f.writeFile("topology/"+name, content)
 	}
 	f.runProgram(t, programPathseal, "lab", "init", "lab", "--topology", "topology", "--cycle", "5s", "--hold-time", "30s", "--roas",
@@ -114,7 +119,6 @@ func newFabric(t *testing.T) *fabric {
 	require.NoError(t, err)
 	t.Cleanup(f.lab.CloseClients)
 	f.removeProxies()
-	f.connectOtherImplementations()
 	return f
 }
 

@@ -110,13 +110,20 @@ func (f *fabric) rollAllKeys(t *testing.T, poll func()) []api.Rollover {
 
 func (f *fabric) checkRolloversIdle() error {
 	for _, n := range listSigningNetworks() {
-		var statuses []api.RolloverStatus
-		if err := f.lab.Get(f.t.Context(), f.lab.FindNode(fmt.Sprint("ca:", n.getASN())), api.PathRollovers, &statuses); err != nil {
+		if err := f.checkRolloverIdle(n.getASN()); err != nil {
 			return err
 		}
-		if len(statuses) != 1 || statuses[0].Current != nil || statuses[0].StandbySKI.IsZero() {
-			return fmt.Errorf("rollover status is %+v, expected one idle router with a standby key", statuses)
-		}
+	}
+	return nil
+}
+
+func (f *fabric) checkRolloverIdle(asn uint32) error {
+	var statuses []api.RolloverStatus
+	if err := f.lab.Get(f.t.Context(), f.lab.FindNode(fmt.Sprint("ca:", asn)), api.PathRollovers, &statuses); err != nil {
+		return err
+	}
+	if len(statuses) != 1 || statuses[0].Current != nil || statuses[0].StandbySKI.IsZero() {
+		return fmt.Errorf("rollover status is %+v, expected one idle router with a standby key", statuses)
 	}
 	return nil
 }

@@ -55,8 +55,12 @@ router bgp %d
 	}
 	text += fmt.Sprintf(" address-family ipv4 unicast\n%s exit-address-family\n address-family ipv6 unicast\n%s exit-address-family\n",
 		statements[true], statements[false])
+	w.startFRRWith(n.getAddress(), text)
+}
+
+func (w *workspace) startFRRWith(address, text string) {
 	w.writeFile("frr/vtysh.conf", "")
 	w.startDaemon("frr", programFRR, "--config_file", w.writeFile("frr/bgpd.conf", text), "--no_zebra", "--skip_runas",
-		"--listenon", n.getAddress(), "--bgp_port", bgpPort, "--vty_port", "0", "--vty_socket", w.resolvePath("frr"),
+		"--listenon", address, "--bgp_port", bgpPort, "--vty_port", "0", "--vty_socket", w.resolvePath("frr"),
 		"--socket", w.resolvePath("frr/zserv.api"), "--pid_file", w.resolvePath("frr/bgpd.pid"), "--log", "stdout")
 }
