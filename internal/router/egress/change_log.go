@@ -19,24 +19,52 @@ type changeLog struct {
 	blocks   []*logBlock
 }
 
-// logBlock holds the sequence number of the last change to the block, to each word, and to each prefix.
-// The last keep 32 bits, so a wrapped number can cause a needless UPDATE.
+// logBlock holds the sequence number of the last change to the block. alternatives is nil except on a route server.
 type logBlock struct {
-	sequence uint64
+	sequence     uint64
+	selections   changeSequences
+	alternatives *changeSequences
+}
+
+// changeSequences holds the sequence number of the last change to each word of a block, and to each prefix.
+// The latter keep 32 bits, so a wrapped number can cause a needless UPDATE.
+type changeSequences struct {
 	words    [logBlockSize / 64]uint64
 	prefixes [logBlockSize / 64][64]uint32
 }
 
+// add takes a rib.ChangeSelection or rib.ChangeAlternative.
 func (l *changeLog) add(change *rib.BestChange) {
 	number, word := change.WordIndex*64/logBlockSize, change.WordIndex%(logBlockSize/64)
 	for number >= len(l.blocks) {
 		l.blocks = append(l.blocks, &logBlock{})
 	}
 	block := l.blocks[number]
-	block.sequence, block.words[word] = l.sequence, l.sequence
-	for mask := change.Mask; mask != 0; mask &= mask - 1 {
-		block.prefixes[word][bits.TrailingZeros64(mask)] = uint32(l.sequence)
+	sequences := &block.selections
+	if change.Kind == rib.ChangeAlternative {
+		if block.alternatives == nil {
+			block.alternatives = &changeSequences{}
+		}
+		sequences = block.alternatives
 	}
+	block.sequence, sequences.words[word] = l.sequence, l.sequence
+	for mask := change.Mask; mask != 0; mask &= mask - 1 {
+		sequences.prefixes[word][bits.TrailingZeros64(mask)] = uint32(l.sequence)
+	}
+}
+
+// findChanged returns the members of mask that have changed after the sequence number copied.
+func (l *changeLog) findChanged(sequences *changeSequences, wordIndex int, mask, copied uint64) (changed uint64) {
+	word := wordIndex % (logBlockSize / 64)
+	if sequences == nil || sequences.words[word] <= copied {
+		return 0
+	}
+	for prefixes := &sequences.prefixes[word]; mask != 0; mask &= mask - 1 {
+		if age := uint32(l.sequence) - prefixes[bits.TrailingZeros64(mask)]; uint64(age) < l.sequence-copied {
+			changed |= mask & -mask
+		}
+	}
+	return changed
 }
 
 // logReader is one sender's position in a changeLog.
@@ -58,19 +86,13 @@ func (r *logReader) getCopiedSequence(number int) uint64 {
 	return r.sequence
 }
 
-// findUncopied returns the members of mask that have changes which are not yet copied.
+// findUncopied returns the members of mask whose selected routes have changes which are not yet copied.
 func (r *logReader) findUncopied(log *changeLog, wordIndex int, mask uint64) (changed uint64) {
-	number, word := wordIndex*64/logBlockSize, wordIndex%(logBlockSize/64)
-	copied := r.getCopiedSequence(number)
-	if number >= len(log.blocks) || log.blocks[number].words[word] <= copied {
+	number := wordIndex * 64 / logBlockSize
+	if number >= len(log.blocks) {
 		return 0
 	}
-	for sequences := &log.blocks[number].prefixes[word]; mask != 0; mask &= mask - 1 {
-		if age := uint32(log.sequence) - sequences[bits.TrailingZeros64(mask)]; uint64(age) < log.sequence-copied {
-			changed |= mask & -mask
-		}
-	}
-	return changed
+	return log.findChanged(&log.blocks[number].selections, wordIndex, mask, r.getCopiedSequence(number))
 }
 
 // copyLoggedChanges fills laneBulk up to maxLength, visiting at most maxBlockCount changed blocks.
@@ -82,9 +104,13 @@ func (s *Sender) copyLoggedChanges(maxLength, maxBlockCount int) {
 		if number == 0 {
 			reader.passSequence = log.sequence
 		}
-		if log.blocks[number].sequence > reader.getCopiedSequence(number) {
+		if block, copied := log.blocks[number], reader.getCopiedSequence(number); block.sequence > copied {
 			for wordIndex := number * logBlockSize / 64; wordIndex < (number+1)*logBlockSize/64; wordIndex++ {
-				s.queue.addChanges(laneBulk, setWord{wordIndex, reader.findUncopied(log, wordIndex, s.getRelevantWord(wordIndex))})
+				changed := log.findChanged(&block.selections, wordIndex, s.getRelevantWord(wordIndex), copied)
+				if block.alternatives != nil {
+					changed |= log.findChanged(block.alternatives, wordIndex, s.getAlternativeWord(wordIndex)&^changed, copied)
+				}
+				s.queue.addChanges(laneBulk, setWord{wordIndex, changed})
 			}
 			reader.blocks = append(reader.blocks, make([]uint64, len(log.blocks)-len(reader.blocks))...)
 			reader.blocks[number] = log.sequence

@@ -70,6 +70,8 @@ type Pipeline struct {
 	log          changeLog
 	recent       recentChanges
 	resigns      resignCache
+	// advertisedBlocks holds the parts of the Adj-RIB-Out that many senders have in common.
+	advertisedBlocks rib.BlockCache
 	// emergencyASNs lists the networks whose emergency rollover is draining.
 	emergencyASNs []uint32
 	// pauseTimer is set while only the re-signs of emergencies are sent.
@@ -105,6 +107,9 @@ func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk boo
 		case change.Kind.IsResign():
 			p.postponement.lastResignTime = tx.Now()
 			continue
+		case change.Kind == rib.ChangeAlternative && p.hasClients:
+			changeCount += bits.OnesCount64(change.Mask)
+			continue
 		case change.Kind != rib.ChangeSelection:
 			continue
 		case change.Source != nil && change.Flags&policy.FlagCustomersOnly == 0:
@@ -139,7 +144,7 @@ func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk boo
 func (p *Pipeline) logChanges(tx *rib.Tx, changes []rib.BestChange) (remaining []rib.BestChange) {
 	p.log.sequence++
 	for position := range changes {
-		if change := &changes[position]; change.Kind == rib.ChangeSelection {
+		if change := &changes[position]; change.Kind == rib.ChangeSelection || change.Kind == rib.ChangeAlternative && p.hasClients {
 			p.log.add(change)
 		} else {
 			remaining = append(remaining, *change)

@@ -42,7 +42,7 @@ type Sender struct {
 	// unconvertible is the subset that is packed, which the peer does not take.
 	sentUnsigned, unconvertible rib.Set
 	// alternatives holds the prefixes for which a client was last sent another route than the selected one.
-	alternatives rib.Set
+	alternatives sparseSet
 	// originSets is nil unless the routes that the router signs first are packed.
 	originSets *originSets
 	logReader  logReader

@@ -185,9 +185,19 @@ func (s *Sender) sendBulkBatch() {
 		s.workerCount--
 		if write != nil {
 			s.socketWindow.recordBatch(encodedAt.Sub(dequeuedAt), writeTime, background.GetMaxSlotCount())
+			s.shareAdvertisedBlocks(write)
 			s.finishWrite(write)
 		}
 	})
+}
+
+// shareAdvertisedBlocks saves memory where many peers get nearly the same prefixes.
+func (s *Sender) shareAdvertisedBlocks(write *pendingWrite) {
+	if len(s.pipeline.senders) >= minLoggedSenderCount {
+		for _, word := range write.words {
+			s.queue.advertised.ShareBlock(word.index, &s.pipeline.advertisedBlocks)
+		}
+	}
 }
 
 func (s *Sender) acquireEncoder() {

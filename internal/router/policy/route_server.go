@@ -65,11 +65,16 @@ func isPrependFunction(function int) bool {
 	return function >= functionPrependOnce && function <= functionPrependThree
 }
 
-// clientControl is what the control communities of a route say about one client.
-type clientControl struct {
-	hasCommunity, refusesAll, refusesClient, announcesToClient bool
-	prependCount                                               uint8
-}
+// clientControl is what the control communities of a route say about one client. Its low bits hold the prepend count.
+type clientControl uint8
+
+const (
+	controlPrependMask clientControl = 3
+	controlPresent     clientControl = 2 << iota
+	controlRefusesAll
+	controlRefusesClient
+	controlAnnouncesToClient
+)
 
 func (e *Export) readControlCommunities(transitive []byte) (control clientControl) {
 	if len(transitive) == 0 {
@@ -78,17 +83,20 @@ func (e *Export) readControlCommunities(transitive []byte) (control clientContro
 	for _, size := range [...]int{standardCommunitySize, largeCommunitySize} {
 		for values := bgp.GetCommunityValues(transitive, size); len(values) >= size; values = values[size:] {
 			function, clientASN := parseControlCommunity(values[:size], e.LocalASN)
-			control.hasCommunity = control.hasCommunity || function != functionNone
+			if function == functionNone {
+				continue
+			}
+			control |= controlPresent
 			switch {
-			case function == functionNone || clientASN != e.ASN && clientASN != allClients:
-			case function == functionRefuse && clientASN == allClients:
-				control.refusesAll = true
-			case function == functionRefuse:
-				control.refusesClient = true
+			case clientASN != e.ASN && (clientASN != allClients || function == functionAnnounce):
 			case function == functionAnnounce:
-				control.announcesToClient = control.announcesToClient || clientASN == e.ASN
+				control |= controlAnnouncesToClient
+			case function == functionRefuse && clientASN == allClients:
+				control |= controlRefusesAll
+			case function == functionRefuse:
+				control |= controlRefusesClient
 			default:
-				control.prependCount = max(control.prependCount, uint8(function-functionPrependOnce+1))
+				control = max(control, control&^controlPrependMask|clientControl(function-functionPrependOnce+1))
 			}
 		}
 	}
@@ -98,7 +106,7 @@ func (e *Export) readControlCommunities(transitive []byte) (control clientContro
 // permitsTransparent applies the control communities. A link-local next hop is of use only on its link.
 func (e *Export) permitsTransparent(route *Attributes) bool {
 	control := e.readControlCommunities(route.Transitive)
-	return !control.refusesClient && (!control.refusesAll || control.announcesToClient) &&
+	return control&controlRefusesClient == 0 && control&(controlRefusesAll|controlAnnouncesToClient) != controlRefusesAll &&
 		(route.NextHop.Interface == e.session.Interface || !route.NextHop.GetAddress().IsLinkLocalUnicast())
 }
 
@@ -106,13 +114,13 @@ func (e *Export) permitsTransparent(route *Attributes) bool {
 // The standard form SERVER:CLIENT stays on a route that goes to all clients anyway, where it can only be information.
 func (e *Export) applyControlCommunities(transitive []byte) (remaining []byte, prependCount uint8) {
 	control := e.readControlCommunities(transitive)
-	if !control.hasCommunity {
+	if control == 0 {
 		return transitive, 0
 	}
 	isControl := func(value []byte) bool {
 		function, _ := parseControlCommunity(value, e.LocalASN)
-		return function != functionNone && (function != functionAnnounce || control.refusesAll || len(value) == largeCommunitySize)
+		return function != functionNone && (function != functionAnnounce || control&controlRefusesAll != 0 || len(value) == largeCommunitySize)
 	}
 	transitive = removeCommunities(transitive, standardCommunitySize, isControl)
-	return removeCommunities(transitive, largeCommunitySize, isControl), control.prependCount
+	return removeCommunities(transitive, largeCommunitySize, isControl), uint8(control & controlPrependMask)
 }

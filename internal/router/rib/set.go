@@ -89,15 +89,7 @@ func (s *Set) growBlocks(blockCount int) {
 func (s *Set) toggleBits(wordIndex int, mask uint64, countDelta int) {
 	number := wordIndex / setBlockWords
 	s.growBlocks(number + 1)
-	block := s.blocks[number]
-	switch block {
-	case nil:
-		block = setBlockPool.Get().(*setBlock)
-		*block = setBlock{}
-	case fullBlock:
-		block = setBlockPool.Get().(*setBlock)
-		*block = *fullBlock
-	}
+	block := s.getWritableBlock(number)
 	block[wordIndex%setBlockWords] ^= mask
 	s.count += countDelta
 	s.blockCounts[number] += uint16(countDelta)
@@ -114,7 +106,7 @@ func (s *Set) toggleBits(wordIndex int, mask uint64, countDelta int) {
 
 func (s *Set) fillBlock(number int) {
 	s.growBlocks(number + 1)
-	s.count += setBlockSize - int(s.blockCounts[number])
+	s.count += setBlockSize - int(s.blockCounts[number]&^flagShared)
 	s.blocks[number] = fullBlock
 	s.blockCounts[number] = setBlockSize
 }
@@ -151,13 +143,10 @@ func (s *Set) AddSet(other *Set) {
 
 func (s *Set) mergeBlock(number int, added *setBlock) {
 	s.growBlocks(number + 1)
-	switch s.blocks[number] {
-	case fullBlock:
+	if s.blocks[number] == fullBlock {
 		return
-	case nil:
-		s.blocks[number] = new(setBlock)
 	}
-	block := s.blocks[number]
+	block := s.getWritableBlock(number)
 	count := 0
 	for position := range block {
 		block[position] |= added[position]
