@@ -22,6 +22,8 @@ const (
 	metricsPort = "1791"
 	routerID    = "192.0.2.1"
 	holdTime    = 90 * time.Second
+	// BIRD with a thousand clients leaves some unread for more than the usual eight minutes.
+	sendHoldTime = 2 * time.Hour
 )
 
 // configureFunc writes a router's configuration into the testbed and returns its command line.
@@ -100,6 +102,7 @@ func (t *testbed) startSpeaker(host string, asn uint32, handler bgp.Handler) (*b
 	t.tasks.Go(func() { <-t.ctx.Done(); speaker.Close() })
 	settings := bgp.PeerConfig{
 		Address: net.JoinHostPort(t.routerHost, routerPort), ASN: routerASN, HoldTime: holdTime, ConnectRetry: 50 * time.Millisecond,
+		SendHoldTime: sendHoldTime,
 	}
 	return speaker.AddPeer(settings, handler)
 }
