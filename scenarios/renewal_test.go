@@ -129,6 +129,13 @@ func TestNodesRegainARenewalThatTheyHaveLostWithTheirDisks(t *testing.T) {
 		l.startNode(node)
 		l.runJSON(nil, "health", "--wait", "1m")
 	}
+	// A cold start needs all five replicas, so no CA can answer.
+	replicas := l.ListNodes(identity.RoleRepo)
+	require.NoError(t, l.supervisor.KillNodes(t.Context(), replicas...))
+	require.NoError(t, l.supervisor.WipeData(t.Context(), replicas[1], replicas[2]))
+	require.NoError(t, l.supervisor.StartNodes(t.Context(), replicas...))
+	l.runJSON(nil, "health", "--wait", "1m")
+	labtest.RunJSON(t, nil, "config", "check", l.ResolvePath(l.FindNode("router:a").ConfigFile))
 	assert.Equal(t, original, testutil.Must(os.ReadFile(certificatePath)), "a node leaves its [tls] files alone")
 
 	// A node that was down for a whole lifetime has no valid renewal.
@@ -173,8 +180,12 @@ func (l *testLab) listCertificateStates() map[string]string {
 	return states
 }
 
+// loadCredentials returns credentials that do not follow later changes of the files.
 func loadCredentials(directory string) *identity.Credentials {
-	return testutil.Must(identity.Load(identity.NewFiles(directory)))
+	readFile := func(name string) []byte { return testutil.Must(os.ReadFile(filepath.Join(directory, name))) }
+	return testutil.Must(identity.NewCredentials(identity.Leaf{
+		RootPEM: readFile("ca.pem"), CertificatePEM: readFile("cert.pem"), KeyPEM: readFile("key.pem"),
+	}))
 }
 
 func TestOperatorsAreRenewedOnUseAndNamedBeforeTheyExpire(t *testing.T) {

@@ -89,7 +89,7 @@ func TestViewerReadsWhatAnOperatorReads(t *testing.T) {
 		} {
 			labtest.RunJSON(t, nil, append(strings.Fields(command), flags...)...)
 		}
-		for _, command := range []string{"rollover start a", "route withdraw a 10.0.0.0/24", "config reload a", "schedule freeze"} {
+		for _, command := range []string{"rollover start a", "route withdraw a 10.0.0.0/24", "config reload router a", "schedule freeze"} {
 			result := labtest.RunCommand(t, append(strings.Fields(command), flags...)...)
 			assert.Equal(t, 1, result.ExitCode, command)
 			assert.Contains(t, result.Stderr, "is a viewer and can change nothing", command)
@@ -108,9 +108,9 @@ func TestAcceptedWritesAreLoggedWithTheirActor(t *testing.T) {
 	const actor = "pathseal://as64500/operator/lab"
 	l.runJSON(nil, "route", "withdraw", "a", "10.0.3.0/24")
 	assert.Regexp(t, `10.0.3.0/24.*"withdraw":true`, l.waitForWrite(router, startedAt, actor, "POST "+api.PathOriginate, http.StatusOK).text)
-	l.runJSON(nil, "config", "reload", "a")
+	l.runJSON(nil, "config", "reload", "router", "a")
 	l.waitForWrite(router, startedAt, actor, "POST "+daemon.ReloadPath, http.StatusOK)
 	l.editConfig("router:a", "log_level", "misspelled")
-	require.NotZero(t, l.runCommand("config", "reload", "a").ExitCode)
+	require.NotZero(t, l.runCommand("config", "reload", "router", "a").ExitCode)
 	assert.Contains(t, l.waitForWrite(router, startedAt, actor, "POST "+daemon.ReloadPath, http.StatusBadRequest).text, "misspelled")
 }

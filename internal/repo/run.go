@@ -34,6 +34,7 @@ func Run(ctx context.Context, configPath string) error {
 
 func (r *replica) serveRequests(ctx context.Context, configPath string, settings *Config) error {
 	process := r.process
+	r.peerChains = newPeerChains(settings.DataDirectory.String())
 	r.registerRoutes(process.Mux)
 	r.registerMetrics()
 	process.SendRenewal = func(ctx context.Context, request identity.RenewalRequest) (api.RenewalAnswer, error) {
@@ -54,7 +55,11 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 		}
 		return r.transport.setReplicas(reloaded.Replicas)
 	})
-	err := process.Run(ctx, r.runLoop, r.transport.runSenders, r.monitorAlarms, r.followTrust, r.upgradeFormat,
+	storePeerChains := func(ctx context.Context) error {
+		go r.peerChains.runUpdates(ctx, process, settings.Cycle.Duration()) // A hung disk must not delay the exit.
+		return nil
+	}
+	err := process.Run(ctx, storePeerChains, r.runLoop, r.transport.runSenders, r.monitorAlarms, r.followTrust, r.upgradeFormat,
 		r.monitorQuorum, r.storeReportedFacts, r.followClocks, r.runRestoration,
 		r.revocations.Run, r.deriveRevocations, r.closeReportStream, r.runRevocationImport, r.enforceOrders)
 	return errors.Join(err, r.storage.Close())

@@ -16,6 +16,9 @@ func (s *writeServer) registerRenewalRoutes(mux *httpapi.Mux) {
 		if err != nil {
 			return api.RenewalAnswer{}, err
 		}
+		if chainPEM := s.replica.peerChains.findRenewal(applicant); chainPEM != nil {
+			return api.RenewalAnswer{ChainPEM: chainPEM}, nil
+		}
 		return s.renewals.Submit(renewal, applicant)
 	})
 	httpapi.HandleQuery(mux, "GET "+api.PathTLSRenewalQueue, anyCA, func(request *http.Request) ([]identity.RenewalRequest, error) {

@@ -57,7 +57,8 @@ func (w *treeWalk) retainExpiredOrigins(anchor *authority, anchorSet *objectSet)
 		if set == nil {
 			continue
 		}
-		retainFrom := computeRetentionStart(Validity{set.thisUpdate, set.validity.NotAfter}, expiresAt, w.retention.Margin, w.now)
+		renewed := selectRenewedValidity(member.certificate, Validity{set.thisUpdate, set.validity.NotAfter})
+		retainFrom := computeRetentionStart(renewed, expiresAt, w.retention.Margin, w.now)
 		w.updateRetention(&member, anchorSet, retainFrom)
 		if ended := w.retention.GetEndedNumber(member.certificate); ended != nil && set.manifestNumber.Cmp(ended) <= 0 {
 			member.isRetained = false

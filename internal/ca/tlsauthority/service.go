@@ -92,11 +92,17 @@ func (s *Service) loadKnownAuthority() (*identity.Authority, error) {
 
 // reviewCertificates sets the alarm, and gives the log what commands have issued in the directory, so that every host knows it.
 func (s *Service) reviewCertificates(ctx context.Context) error {
-	authority, err := s.loadKnownAuthority()
-	if err != nil {
+	authority, err := identity.LoadAuthority(s.Directory)
+	if err != nil || !authority.IsCertified() {
 		return err
 	}
 	expiring := listExpiringOperators(s.listCertificates(authority))
+	if len(expiring) > 0 { // Only then is it worth parsing the revocations of the whole federation.
+		if authority, err = s.loadKnownAuthority(); err != nil {
+			return err
+		}
+		expiring = listExpiringOperators(s.listCertificates(authority))
+	}
 	s.Daemon.Alarms.Set(len(expiring) > 0, alarmOperatorExpiring, daemon.SeverityWarning,
 		fmt.Sprintf("%d operators and viewers must use their credentials at this CA, or get new ones, before they expire: %s",
 			len(expiring), strings.Join(expiring[:min(len(expiring), maxNamedOperatorCount)], ", ")))

@@ -3,10 +3,14 @@ package daemon
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
 	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/node/renewal"
 )
 
@@ -16,6 +20,17 @@ const renewedFileName = "tls-renewed.pem"
 
 func (d *Daemon) getRenewedPath() string {
 	return filepath.Join(d.settings.DataDirectory.String(), renewedFileName)
+}
+
+// CheckCredentialValidity returns an error if neither credentials nor their renewal in the data directory are valid now.
+func (c Common) CheckCredentialValidity(credentials *identity.Credentials) error {
+	chainPEM, readErr := os.ReadFile(filepath.Join(c.DataDirectory.String(), renewedFileName))
+	_ = credentials.AdoptRenewal(chainPEM) // Without a renewal, the files decide.
+	err := credentials.CheckValidity()
+	if err != nil && errors.Is(readErr, fs.ErrPermission) {
+		return fmt.Errorf("%w; check it as the node's user, who can read its renewal: %w", err, readErr)
+	}
+	return err
 }
 
 // loadRenewal ignores a file that is missing, damaged or for replaced credentials, because the CA repeats a lost renewal.

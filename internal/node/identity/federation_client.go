@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/x509"
 )
 
@@ -12,7 +13,8 @@ func (c *Credentials) recordClient(client Identity, chain []*x509.Certificate) {
 	key := client.String() + string(chain[0].AuthorityKeyId)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if known := c.clientChains[key]; known == nil || chain[0].NotBefore.After(known[0].NotBefore) {
+	if known := c.clientChains[key]; known == nil ||
+		cmp.Or(chain[0].NotBefore.Compare(known[0].NotBefore), chain[0].NotAfter.Compare(known[0].NotAfter)) > 0 {
 		c.clientChains[key] = chain
 	}
 }
@@ -29,4 +31,16 @@ func (c *Credentials) ListFederationClients() []CertificateRecord {
 		}
 	}
 	return clients
+}
+
+// ListClientChains returns, in PEM, the latest chain of each federation node with role that has connected to this process.
+func (c *Credentials) ListClientChains(role Role) (chains [][]byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, chain := range c.clientChains {
+		if client, _ := FromCertificate(chain[0]); client.Role == role {
+			chains = append(chains, bundle{certificates: chain}.encodeBlocks())
+		}
+	}
+	return chains
 }
