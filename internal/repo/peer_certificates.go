@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -23,16 +22,12 @@ const (
 	peerChainSeparator = "\n#\n"
 )
 
-// peerChains is the path of that file.
-type peerChains string
-
-func newPeerChains(dataDirectory string) peerChains {
-	return peerChains(filepath.Join(dataDirectory, peerChainsFileName))
-}
+// peerChains is that file of a replica's process.
+type peerChains struct{ process *daemon.Daemon }
 
 // selectValid returns the latest valid chain for each key among the stored ones and others.
 func (p peerChains) selectValid(others ...[]byte) (inventory identity.Inventory, chainByKey map[string][]byte) {
-	stored, _ := os.ReadFile(string(p)) // The other replicas have copies.
+	stored, _ := os.ReadFile(p.process.GetDataPath(peerChainsFileName)) // The other replicas have copies.
 	chainByKey = map[string][]byte{}
 	for _, chainPEM := range append(bytes.Split(stored, []byte(peerChainSeparator)), others...) {
 		record, err := identity.DescribeChain(chainPEM)
@@ -52,11 +47,11 @@ func (p peerChains) findRenewal(applicant identity.Applicant) []byte {
 	return chainByKey[string(applicant.KeyDigest)]
 }
 
-// runUpdates stores the chains that the other replicas have presented to process, once per cycle, until ctx ends.
-func (p peerChains) runUpdates(ctx context.Context, process *daemon.Daemon, cycle time.Duration) {
+// runUpdates stores the chains that the other replicas have presented, once per cycle, until ctx ends.
+func (p peerChains) runUpdates(ctx context.Context, cycle time.Duration) {
 	var stored [][]byte
 	for clock.Sleep(ctx, max(cycle, time.Second)) {
-		inventory, chainByKey := p.selectValid(process.Credentials.ListClientChains(identity.RoleRepo)...)
+		inventory, chainByKey := p.selectValid(p.process.Credentials.ListClientChains(identity.RoleRepo)...)
 		var chains [][]byte
 		for _, record := range inventory {
 			chains = append(chains, chainByKey[string(record.KeyDigest)])
@@ -64,8 +59,9 @@ func (p peerChains) runUpdates(ctx context.Context, process *daemon.Daemon, cycl
 		if slices.SortFunc(chains, bytes.Compare); slices.EqualFunc(chains, stored, bytes.Equal) {
 			continue
 		}
-		if err := durable.WriteFile(string(p), bytes.Join(chains, []byte(peerChainSeparator)), 0o644); err != nil {
-			process.Logger.Warn("the other replicas' TLS certificates are not stored", "error", err)
+		content := bytes.Join(chains, []byte(peerChainSeparator))
+		if err := durable.WriteFile(p.process.GetDataPath(peerChainsFileName), content, 0o644); err != nil {
+			p.process.Logger.Warn("the other replicas' TLS certificates are not stored", "error", err)
 		} else {
 			stored = chains
 		}

@@ -44,7 +44,6 @@ type replicaView struct {
 
 // replica connects a consensus.Node to the disk, the peers and the replicated state.
 type replica struct {
-	peerChains peerChains
 	// isReplacing is true from before checkConcurrentReplacements until the replacement's request ends.
 	isReplacing atomic.Bool
 

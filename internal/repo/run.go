@@ -34,7 +34,6 @@ func Run(ctx context.Context, configPath string) error {
 
 func (r *replica) serveRequests(ctx context.Context, configPath string, settings *Config) error {
 	process := r.process
-	r.peerChains = newPeerChains(settings.DataDirectory.String())
 	r.registerRoutes(process.Mux)
 	r.registerMetrics()
 	process.SendRenewal = func(ctx context.Context, request identity.RenewalRequest) (api.RenewalAnswer, error) {
@@ -56,7 +55,7 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 		return r.transport.setReplicas(reloaded.Replicas)
 	})
 	storePeerChains := func(ctx context.Context) error {
-		go r.peerChains.runUpdates(ctx, process, settings.Cycle.Duration()) // A hung disk must not delay the exit.
+		go peerChains{process}.runUpdates(ctx, settings.Cycle.Duration()) // A hung disk must not delay the exit.
 		return nil
 	}
 	err := process.Run(ctx, storePeerChains, r.runLoop, r.transport.runSenders, r.monitorAlarms, r.followTrust, r.upgradeFormat,

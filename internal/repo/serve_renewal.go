@@ -16,7 +16,7 @@ func (s *writeServer) registerRenewalRoutes(mux *httpapi.Mux) {
 		if err != nil {
 			return api.RenewalAnswer{}, err
 		}
-		if chainPEM := s.replica.peerChains.findRenewal(applicant); chainPEM != nil {
+		if chainPEM := (peerChains{s.replica.process}).findRenewal(applicant); chainPEM != nil {
 			return api.RenewalAnswer{ChainPEM: chainPEM}, nil
 		}
 		return s.renewals.Submit(renewal, applicant)

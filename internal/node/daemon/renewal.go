@@ -18,8 +18,9 @@ import (
 // its [tls] files, which may be read-only or managed by another program.
 const renewedFileName = "tls-renewed.pem"
 
-func (d *Daemon) getRenewedPath() string {
-	return filepath.Join(d.settings.DataDirectory.String(), renewedFileName)
+// GetDataPath returns the path of the file name in the data directory.
+func (d *Daemon) GetDataPath(name string) string {
+	return filepath.Join(d.settings.DataDirectory.String(), name)
 }
 
 // CheckCredentialValidity returns an error if neither credentials nor their renewal in the data directory are valid now.
@@ -35,7 +36,7 @@ func (c Common) CheckCredentialValidity(credentials *identity.Credentials) error
 
 // loadRenewal ignores a file that is missing, damaged or for replaced credentials, because the CA repeats a lost renewal.
 func (d *Daemon) loadRenewal() {
-	if chainPEM, err := os.ReadFile(d.getRenewedPath()); err == nil && d.Credentials.AdoptRenewal(chainPEM) == nil {
+	if chainPEM, err := os.ReadFile(d.GetDataPath(renewedFileName)); err == nil && d.Credentials.AdoptRenewal(chainPEM) == nil {
 		d.savedRenewal = chainPEM
 	}
 }
@@ -46,7 +47,7 @@ func (d *Daemon) saveRenewal() {
 	if chainPEM == nil || bytes.Equal(chainPEM, d.savedRenewal) {
 		return
 	}
-	if err := durable.WriteFile(d.getRenewedPath(), chainPEM, 0o644); err != nil {
+	if err := durable.WriteFile(d.GetDataPath(renewedFileName), chainPEM, 0o644); err != nil {
 		d.Logger.Warn("the renewed TLS certificate is not stored", "error", err)
 	} else {
 		d.savedRenewal = chainPEM
