@@ -129,7 +129,7 @@ var testMutants = []testMutant{
 	},
 	{
 		name:      "the TLS root is retired although a stopped node of another host needs it",
-		edits:     []edit{{"operator/enrolment/federation.go", "slices.Concat(clients, projection.Nodes)", "clients"}},
+		edits:     []edit{{"operator/enrolment/federation.go", "slices.Concat(clients, nodes)", "slices.Concat(clients, nodes[:0])"}},
 		directory: "ca", test: "TestTLSRootIsNotRetiredWhileStoppedNodeOfAnotherHostDependsOnIt",
 	},
 	{

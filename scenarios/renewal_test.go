@@ -65,7 +65,7 @@ func TestFederationRunsFiveLifetimesWithoutACommand(t *testing.T) {
 	t.Parallel()
 	// The memberships last ten cycles at least, so the default cycle renews only the TLS certificates, on otherwise idle connections.
 	for name, flags := range map[string][]string{
-		"standbys": {"--standby-cas", "--dial-cas"}, "idle": {"--cycle", "10m"},
+		"standbys": {"--standby-cas", "--dial-cas"}, "hosted": {"--hosted-cas", "--standby-cas"}, "idle": {"--cycle", "10m"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if !labtest.RunOnVirtualTime(t) {
@@ -83,6 +83,9 @@ func checkFiveLifetimes(t *testing.T, l *testLab, hasShortMemberships bool) {
 		health := l.fetchHealth(node)
 		assert.Empty(t, health.Alarms, node.ID)
 		assert.True(t, health.Ready && health.StartTime.Before(startedAt), "%s: %+v", node.ID, health)
+		if node.HostedBy != "" { // Its process has its log.
+			continue
+		}
 		counts := map[string]int{}
 		for _, line := range l.readLog(node, startedAt) {
 			counts[line.Msg]++
@@ -93,7 +96,8 @@ func checkFiveLifetimes(t *testing.T, l *testLab, hasShortMemberships bool) {
 		}
 		assert.Zero(t, counts["cache synchronized"]+counts["BGP session established"], node.ID)
 		assert.GreaterOrEqual(t, counts["TLS certificate renewed"], 5, node.ID)
-		if node.Role == identity.RoleCA && node.ASN != identity.FederationASN && hasShortMemberships {
+		if isMemberCA := node.Role == identity.RoleCA && node.ASN != identity.FederationASN; hasShortMemberships &&
+			(isMemberCA || node.Role == identity.RoleHostedCA) {
 			assert.GreaterOrEqual(t, counts["membership renewed"], 5, node.ID)
 		}
 	}

@@ -42,16 +42,26 @@ func (l *testLab) waitForWrite(node *inventory.Node, since time.Time, actor, req
 }
 
 func TestEveryWriteRouteRefusesAViewerAndLogsIt(t *testing.T) {
-	if labtest.RunOnVirtualTime(t) {
-		return
+	t.Parallel()
+	for _, flag := range []string{"--hosted-cas=false", "--hosted-cas=true"} {
+		t.Run(flag, func(t *testing.T) {
+			if !labtest.RunOnVirtualTime(t) {
+				checkWriteRoutes(t, startPairLab(t, "--standby-cas", flag))
+			}
+		})
 	}
-	l := startPairLab(t, "--standby-cas")
+}
+
+func checkWriteRoutes(t *testing.T, l *testLab) {
 	startedAt, writeCount := time.Now(), 0
 	for _, asn := range []uint32{identity.FederationASN, 64500} {
 		viewer := loadCredentials(l.issueCredentials(asn, "viewer", "wall"))
-		client := httpapi.NewClient(viewer, identity.AcceptAny)
-		defer client.Close()
 		for _, node := range l.FilterNodes(func(node *inventory.Node) bool { return node.ASN == identity.FederationASN || node.ASN == 64500 }) {
+			client := httpapi.NewClient(viewer, identity.AcceptAny)
+			defer client.Close()
+			if node.ASN != identity.FederationASN || node.Role == identity.RoleHostedCA {
+				client.GetTransport().TLSClientConfig.ServerName = identity.FormatServerName(node.ASN)
+			}
 			var routes []httpapi.Route
 			require.NoError(t, l.Get(t.Context(), node, daemon.RoutesPath, &routes))
 			for _, route := range routes {

@@ -119,9 +119,11 @@ func (n *Node) runStandby(ctx context.Context) error {
 	}
 	n.Daemon.Logger.Info("standing by", "reason", describeStandby())
 	n.Daemon.Alarms.Set(n.wasActive.Load(), alarmSuperseded, daemon.SeverityWarning, "superseded while running; "+describeStandby())
-	n.Daemon.Mux.HandleFunc("/v1/", httpapi.AllowRead, func(writer http.ResponseWriter, _ *http.Request) {
+	refuseRequest := func(writer http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteError(writer, httpapi.Errorf(http.StatusConflict, "%s", describeStandby()))
-	})
+	}
+	n.Daemon.Mux.HandleFunc("/v1/", httpapi.AllowRead, refuseRequest)
+	n.Daemon.Mux.HandleFunc("POST "+api.PathTLSRenewal, httpapi.AllowPublic, refuseRequest) // A holder asks all its CAs at once.
 	n.SetReloadHook(func(*LoadedConfig) error { return nil })
 	tasks := []func(context.Context) error{n.followLedger, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations}
 	if n.role.OpenStandby != nil {

@@ -54,9 +54,7 @@ func (n *Node) renewMembership(ctx context.Context) error {
 	membership := tlsauthority.Membership{
 		Directory: n.GetTLSIssuer().Directory, GetResourceExpiry: func() time.Time { return n.keys.getPublished().NotAfter },
 	}
-	send := renewal.SendToServers(n.Daemon.Credentials, n.Settings.Repository)
-	renewal.Run(ctx, membership, send, func(err error) { renewal.LogResult(n.Daemon.Logger, "membership", membership, err) })
-	return nil
+	return membership.Run(ctx, n.Daemon, n.Settings.Repository)
 }
 
 // getPublished returns the latest known certificate of the CA's current key.

@@ -21,6 +21,7 @@ import (
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/renewal"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
@@ -94,6 +95,7 @@ func Run(ctx context.Context, settings *ca.Config, role ca.Role) error {
 	h.registerRoutes()
 	h.registerMetrics()
 	process.SetReloadHook(h.scanDirectory)
+	process.SendRenewal = renewal.SendToServers(process.Credentials, settings.Repository)
 	holdFederationLog := func(ctx context.Context) error { return ca.HoldFederationLog(ctx, settings, process, h.repository) }
 	return process.Run(ctx, h.runLease, h.runWatch, h.runScans, h.runReplication, holdFederationLog)
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -54,12 +55,13 @@ func (h *host) serveMember(writer http.ResponseWriter, request *http.Request, as
 	t := h.getTenant(asn)
 	if t == nil || t.isReleased {
 		writer.Header().Set("Connection", "close") // It may have another certificate than the member's.
-		httpapi.WriteError(writer, httpapi.Errorf(http.StatusMisdirectedRequest, "this process does not host the CA of AS%d", asn))
+		h.Daemon.Mux.RefuseRequest(writer, request,
+			httpapi.Errorf(http.StatusMisdirectedRequest, "this process does not host the CA of AS%d", asn))
 		return
 	}
 	current, isStarted := t.waitForService(waitContext, startsCA)
 	if !isStarted {
-		httpapi.WriteError(writer, httpapi.Errorf(http.StatusServiceUnavailable, "the CA of AS%d is starting", asn))
+		h.Daemon.Mux.RefuseRequest(writer, request, httpapi.Errorf(http.StatusServiceUnavailable, "the CA of AS%d is starting", asn))
 		return
 	}
 	ctx, cancel := context.WithCancel(request.Context())
@@ -101,9 +103,11 @@ func (t *tenant) serveStopped(ctx context.Context, failure error) {
 			return status, err
 		})
 		options := reverse.RegistryOptions{Credentials: credentials, MaxRouterCount: report.MaxRoutersPerNetwork}
-		tasks = append(tasks, reverse.NewRegistry(stopped.Mux, options).Run)
+		tasks = append(tasks, reverse.NewRegistry(stopped.Mux, options).Run, func(ctx context.Context) error {
+			return tlsauthority.Membership{Directory: t.getDirectory()}.Run(ctx, stopped, t.host.Settings.Repository)
+		})
 	}
-	_ = stopped.Run(ctx, tasks...) // The registry cannot fail.
+	_ = stopped.Run(ctx, tasks...) // Neither task can fail.
 }
 
 // describeFailure omits the cause, which names the federation's files.

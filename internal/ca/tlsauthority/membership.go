@@ -5,7 +5,9 @@ import (
 	"context"
 	"time"
 
+	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/renewal"
 )
 
 // DefaultMemberLifetime is the validity of a member's resource certificate, unless its TLS authority states another.
@@ -23,8 +25,16 @@ func GetResourceSchedule(expiresAt time.Time, terms identity.Terms) identity.Sch
 // The answer has only the first, because the trust anchor publishes the second.
 type Membership struct {
 	Directory string
-	// GetResourceExpiry returns the expiry of the published resource certificate.
+	// GetResourceExpiry returns the expiry of the published resource certificate. It is nil at a host that does not follow that.
 	GetResourceExpiry func() time.Time
+}
+
+// Run renews the membership through replicas, with process's roots, until ctx ends.
+func (m Membership) Run(ctx context.Context, process *daemon.Daemon, replicas []string) error {
+	renewal.Run(ctx, m, renewal.SendToServers(process.Credentials, replicas), func(err error) {
+		renewal.LogResult(process.Logger, "membership", m, err)
+	})
+	return nil
 }
 
 // GetSchedule returns that of the certificate that is due first. Nothing is due without a readable authority.
@@ -33,7 +43,11 @@ func (m Membership) GetSchedule() identity.Schedule {
 	if err != nil || !authority.IsCertified() {
 		return identity.Schedule{Lifetime: DefaultMemberLifetime, NoRenewal: true}
 	}
-	schedule, resources := authority.GetSchedule(), GetResourceSchedule(m.GetResourceExpiry(), authority.GetTerms())
+	schedule := authority.GetSchedule()
+	if m.GetResourceExpiry == nil {
+		return schedule
+	}
+	resources := GetResourceSchedule(m.GetResourceExpiry(), authority.GetTerms())
 	if resources.GetRenewalTime().Before(schedule.GetRenewalTime()) {
 		return resources
 	}

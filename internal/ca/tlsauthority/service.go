@@ -122,9 +122,11 @@ func (s *Service) listCertificates(authority *identity.Authority) (certificates 
 	for _, record := range inventory.ListMissing(authority.ListLeafRecords(), time.Now()) {
 		inventory = inventory.AddRecord(record, time.Now())
 	}
-	isRevoked := authority.SelectRevoked()
+	isRevoked, own := authority.SelectRevoked(), authority.GetSchedule()
 	for _, record := range inventory {
-		certificate := describeSchedule(record.Identity, record.GetSchedule())
+		schedule := record.GetSchedule()
+		schedule.Lifetime = min(schedule.Lifetime, own.Lifetime)
+		certificate := describeSchedule(record.Identity, schedule)
 		certificate.Key = hex.EncodeToString(record.KeyDigest)
 		if isRevoked(record) {
 			certificate.State, certificate.RenewalDueAt = api.TLSRevoked, time.Time{}
@@ -134,9 +136,8 @@ func (s *Service) listCertificates(authority *identity.Authority) (certificates 
 	slices.SortFunc(certificates, func(x, y api.TLSCertificate) int {
 		return cmp.Or(cmp.Compare(x.Role, y.Role), cmp.Compare(x.Name, y.Name), x.ExpiresAt.Compare(y.ExpiresAt))
 	})
-	schedule := authority.GetSchedule()
-	schedule.NoRenewal = authority.ASN() == identity.FederationASN
-	return slices.Insert(certificates, 0, describeSchedule(identity.Identity{ASN: authority.ASN(), Role: api.RoleAuthority}, schedule))
+	own.NoRenewal = authority.ASN() == identity.FederationASN
+	return slices.Insert(certificates, 0, describeSchedule(identity.Identity{ASN: authority.ASN(), Role: api.RoleAuthority}, own))
 }
 
 func describeSchedule(holder identity.Identity, schedule identity.Schedule) api.TLSCertificate {

@@ -117,11 +117,7 @@ func (m *Mux) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		m.credentials.IsReplacedSince(acceptedAt) {
 		writer.Header().Set("Connection", "close")
 	}
-	if m.IsWrite(request.Method, request.URL.Path) {
-		m.serveWrite(writer, request)
-	} else {
-		m.routes.ServeHTTP(writer, request)
-	}
+	m.serveAndLog(writer, request, &m.routes)
 }
 
 func (m *Mux) authorizeRequest(request *http.Request, rule Rule) error {

@@ -95,8 +95,17 @@ func SetActor(request *http.Request, actor string) {
 	}
 }
 
-// serveWrite refuses a viewer before any route is selected, and logs the result.
-func (m *Mux) serveWrite(writer http.ResponseWriter, request *http.Request) {
+// RefuseRequest answers, with err, a request that never reaches a Mux, and logs it if it is a write.
+func (m *Mux) RefuseRequest(writer http.ResponseWriter, request *http.Request, err error) {
+	m.serveAndLog(writer, request, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { WriteError(writer, err) }))
+}
+
+// serveAndLog refuses a viewer's write before handler selects a route, and logs the result of any write.
+func (m *Mux) serveAndLog(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+	if !m.IsWrite(request.Method, request.URL.Path) {
+		handler.ServeHTTP(writer, request)
+		return
+	}
 	caller := GetCaller(request)
 	record := &writeRecord{ResponseWriter: writer, actor: anonymousActor}
 	if caller.Role != "" {
@@ -107,7 +116,7 @@ func (m *Mux) serveWrite(writer http.ResponseWriter, request *http.Request) {
 		WriteError(record, Errorf(http.StatusForbidden, "%s is a viewer and can change nothing", caller))
 		return
 	}
-	m.routes.ServeHTTP(record, request.WithContext(context.WithValue(request.Context(), writeRecordKey{}, record)))
+	handler.ServeHTTP(record, request.WithContext(context.WithValue(request.Context(), writeRecordKey{}, record)))
 }
 
 func (m *Mux) logWrite(request *http.Request, record *writeRecord) {

@@ -46,7 +46,11 @@ type Schedule struct {
 }
 
 func newSchedule(chain ...*x509.Certificate) Schedule {
-	return Schedule{findExpiry(chain), getRenewalLifetime(chain[0]), GetTerms(chain[0]).NoRenewal, chain[0].IsCA}
+	schedule := Schedule{findExpiry(chain), getRenewalLifetime(chain[0]), GetTerms(chain[0]).NoRenewal, chain[0].IsCA}
+	if len(chain) > 1 { // No renewal outlasts the member's authority.
+		schedule.Lifetime = min(schedule.Lifetime, getRenewalLifetime(chain[1]))
+	}
+	return schedule
 }
 
 // GetRenewalTime returns the time from which two thirds of Lifetime remain, or three quarters of an issuer's.

@@ -39,7 +39,7 @@ var configFormats = []configFormat{
 			}
 			*warnings = append(*warnings, settings.ListWarnings()...)
 			return cmp.Or(router.CheckConfig(path), settings.CheckDataDirectory(),
-				checkCredentials(path, identity.RoleRouter, settings.TLS, nil))
+				checkCredentials(path, identity.RoleRouter, settings.Common, nil))
 		}},
 	{identity.RoleCache, []string{"tal_file", "tcp_listen", "push"}, func(path string, _ *[]string) error {
 		settings, err := cache.LoadConfig(path)
@@ -48,7 +48,7 @@ var configFormats = []configFormat{
 		}
 		_, err = cache.LoadTAL(settings.TALFile.String())
 		return cmp.Or(err, settings.CheckDataDirectory(),
-			checkCredentials(path, identity.RoleCache, settings.TLS, nil))
+			checkCredentials(path, identity.RoleCache, settings.Common, nil))
 	}},
 	{identity.RoleCA, []string{"certificate_file", "trust_anchor", "hosted_directory", "router", "roa"},
 		func(path string, _ *[]string) error { return checkCAConfig(path) }},
@@ -57,12 +57,13 @@ var configFormats = []configFormat{
 		if err != nil {
 			return err
 		}
-		return cmp.Or(settings.CheckDataDirectory(), checkCredentials(path, identity.RoleRepo, settings.TLS, settings.CheckIdentity))
+		return cmp.Or(settings.CheckDataDirectory(), checkCredentials(path, identity.RoleRepo, settings.Common, settings.CheckIdentity))
 	}},
 }
 
 // checkCredentials checks the TLS files that the configuration at path names. checkIdentity may be nil.
-func checkCredentials(path string, role identity.Role, files identity.Files, checkIdentity func(identity.Identity) error) error {
+func checkCredentials(path string, role identity.Role, settings daemon.Common, checkIdentity func(identity.Identity) error) error {
+	files := settings.TLS
 	if files.IsZero() {
 		return nil
 	}
@@ -70,7 +71,7 @@ func checkCredentials(path string, role identity.Role, files identity.Files, che
 	if err != nil {
 		return err
 	}
-	if err := credentials.CheckValidity(); err != nil {
+	if err := settings.CheckCredentialValidity(credentials); err != nil {
 		return config.NewFileError(files.CertFile.String(), err)
 	}
 	if checkIdentity == nil {
@@ -89,10 +90,10 @@ func checkCAConfig(path string) error {
 	}
 	if settings.HostedDirectory != "" {
 		return cmp.Or(hosting.CheckConfig(settings), settings.CheckDataDirectory(),
-			checkCredentials(path, identity.RoleHostedCA, settings.TLS, nil))
+			checkCredentials(path, identity.RoleHostedCA, settings.Common, nil))
 	}
 	return cmp.Or(ca.CheckConfig(path), settings.CheckDataDirectory(), enrolment.CheckMembersDirectory(settings),
-		checkCredentials(path, identity.RoleCA, settings.TLS, settings.CheckIdentity))
+		checkCredentials(path, identity.RoleCA, settings.Common, settings.CheckIdentity))
 }
 
 func newConfigCommand() *cobra.Command {
