@@ -134,7 +134,9 @@ func (p *plan) resolveNetworkFile(asn uint32, name string) string {
 	return p.inventory.ResolvePath(getNetworkFile(asn, name))
 }
 
-func (p *plan) writeNetwork(root, member *identity.Authority, trustAnchor *anchor.TrustAnchor, network topology.Network, roas []byte) error {
+func (p *plan) writeNetwork(
+	root, member *identity.Authority, trustAnchor *anchor.TrustAnchor, network topology.Network, roas []byte,
+) error {
 	asn := network.ASN
 	if err := p.writeNodes(root, member); err != nil {
 		return err

@@ -131,7 +131,9 @@ func TestInventoryKeepsTheLatestRenewalOfEachKey(t *testing.T) {
 		return CertificateRecord{Identity: Identity{Role: RoleCache, Name: "c1"}, KeyDigest: []byte(key), ExpiresAt: now.Add(expiresIn)}
 	}
 	var inventory Inventory
-	for _, record := range []CertificateRecord{newRecord("old", -year), newRecord("a", 2), newRecord("b", 1), newRecord("a", 1), newRecord("b", 3)} {
+	for _, record := range []CertificateRecord{
+		newRecord("old", -year), newRecord("a", 2), newRecord("b", 1), newRecord("a", 1), newRecord("b", 3),
+	} {
 		inventory = inventory.AddRecord(record, now)
 	}
 	assert.Equal(t, Inventory{newRecord("a", 2), newRecord("b", 3)}, inventory)
