@@ -70,9 +70,11 @@ func TestUnavailableStoreLosesNoRouteAndBlocksNoRevocation(t *testing.T) {
 wait_until has_output key_store_unavailable pathseal health
 wait_until has_output key_store_unavailable as_federation health
 has_exit_code 1 pathseal ca key-store federation
-has_route valid
+has_route valid; grep "$first_ski" .last
 as_federation key revoke "$first_ski" --as-federation
-wait_until has_route unsigned
+# The router signs with its standby key if the CA had published that before the store stopped.
+has_other_route() { has_route '(valid|unsigned)' && ! grep "$first_ski" .last; }
+wait_until has_other_route
 `)
 	federationStore.Start()
 	memberStore.SendSignal(syscall.SIGCONT)
