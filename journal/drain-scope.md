@@ -59,3 +59,9 @@ They held in 30,000 schedules of up to 7 routers and 30,000 of up to 12. It foun
 
 Without the peers of senders, seed 576 fails. Without the unverified set 8,000 schedules pass, and a unit test fails.
 `TestLaterFailuresDoNotHoldADrainOnModel` has a router hang every 5 s while one retains a route: the drain ends with that route, and without the sets it does not.
+
+## The question for many machines
+
+One machine holds a tenth of the preset, whose island of 300 routers often has no failed one, and its load makes BFD fail by itself.
+**With these rules, at 6,000 routers on sites 20 to 40 ms apart, what are the median and p99 under standing failures without and with BFD, the times of the worst and a minor key,
+and that of a federation-wide emergency with a power loss and a site cut off? Does each pass its audit?** A quarter of the preset with BFD comes first, since it shows faults of the tooling for a twentieth of the cost.

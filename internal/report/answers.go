@@ -8,7 +8,7 @@ import (
 )
 
 // maxExceptionCount bounds the answers that a summary lists up to its watermark, and those that it lists beyond it.
-const maxExceptionCount = 64
+const maxExceptionCount = 256
 
 // maxRepeatCount bounds, apart from those, the answers of zero that ask for another wave. A restarted router gives one for every probe,
 // and no gate starts its next wave without it, so this is how many keys can finish per wave. See journal/continental.md.
@@ -28,12 +28,28 @@ func getProbeID(probe api.Probe) waveID { return waveID{probe.Wave, probe.Key.AS
 func getAnswerID(answer *api.ProbeAnswer) waveID { return waveID{answer.Wave, answer.Key.ASN} }
 
 func compareAnswers(x, y api.ProbeAnswer) int {
-	return cmp.Or(cmp.Compare(x.Wave, y.Wave), cmp.Compare(x.Key.ASN, y.Key.ASN))
+	return compareWaveIDs(getAnswerID(&x), getAnswerID(&y))
+}
+
+// compareWaveIDs orders by network first, as RTR does, so a router's answers arrive nearly sorted.
+func compareWaveIDs(x, y waveID) int {
+	if x.asn != y.asn {
+		return cmp.Compare(x.asn, y.asn)
+	}
+	return cmp.Compare(x.wave, y.wave)
 }
 
 // normalizeAnswers sorts answers in place by waveID, and keeps one for each.
 func normalizeAnswers(answers []api.ProbeAnswer) []api.ProbeAnswer {
-	slices.SortFunc(answers, compareAnswers)
+	for start, end := 0, 1; start < len(answers); start, end = end, end+1 {
+		for end < len(answers) && answers[end].Key.ASN == answers[start].Key.ASN {
+			end++
+		}
+		slices.SortFunc(answers[start:end], compareAnswers)
+	}
+	if !slices.IsSortedFunc(answers, compareAnswers) {
+		slices.SortFunc(answers, compareAnswers)
+	}
 	return slices.CompactFunc(answers, func(x, y api.ProbeAnswer) bool { return compareAnswers(x, y) == 0 })
 }
 
@@ -60,13 +76,34 @@ func hasPassed(probe api.Probe, answer api.ProbeAnswer) bool {
 	return answer.RouteCount == 0 && (answer.Quiescent || probe.PreviousWave == 0 && !probe.CountOnly)
 }
 
-// summarizeAnswers replaces a router's normalized answers to probes, which are sorted by number, with a watermark and a list
+// matchAnswers returns a function that is findAnswer for the probe with an index, and takes linear time for all.
+func (l *islandList) matchAnswers(answers []api.ProbeAnswer) func(index int) (api.ProbeAnswer, bool) {
+	matches, position := make([]int32, len(l.probes)), 0 // Each is 0, or one more than a position in answers.
+	for _, index := range l.byWaveID {
+		id := getProbeID(l.probes[index].Probe)
+		for position < len(answers) && compareWaveIDs(getAnswerID(&answers[position]), id) < 0 {
+			position++
+		}
+		if position < len(answers) && getAnswerID(&answers[position]) == id {
+			matches[index] = int32(position + 1)
+		}
+	}
+	return func(index int) (api.ProbeAnswer, bool) {
+		if matches[index] == 0 {
+			return findAnswer(nil, l.probes[index].Probe)
+		}
+		return answers[matches[index]-1], true
+	}
+}
+
+// summarizeAnswers replaces a router's normalized answers to the list's probes with a watermark and a list
 // whose length does not depend on the number of probes. If the list overflows, the remaining probes count as unanswered until earlier
 // ones have drained.
-func summarizeAnswers(probes []addressedProbe, answers []api.ProbeAnswer) (through uint64, listed []api.ProbeAnswer) {
+func (l *islandList) summarizeAnswers(answers []api.ProbeAnswer) (through uint64, listed []api.ProbeAnswer) {
+	probes, getAnswer := l.probes, l.matchAnswers(answers)
 	var coveredCount, exceptionCount, repeatCount int
 	for index, probe := range probes {
-		answer, isAnswered := findAnswer(answers, probe.Probe)
+		answer, isAnswered := getAnswer(index)
 		if !hasPassed(probe.Probe, answer) {
 			if answer.RouteCount == 0 && repeatCount < maxRepeatCount {
 				repeatCount++
@@ -81,11 +118,11 @@ func summarizeAnswers(probes []addressedProbe, answers []api.ProbeAnswer) (throu
 	}
 	listed = listed[:exceptionCount]
 	for _, isEmergency := range []bool{true, false} {
-		for _, probe := range probes[coveredCount:] {
-			if probe.Emergency != isEmergency || len(listed) == exceptionCount+maxExceptionCount {
+		for index := coveredCount; index < len(probes); index++ {
+			if probes[index].Emergency != isEmergency || len(listed) == exceptionCount+maxExceptionCount {
 				continue
 			}
-			if answer, isAnswered := findAnswer(answers, probe.Probe); isAnswered && (isEmergency || answer.RouteCount == 0) {
+			if answer, isAnswered := getAnswer(index); isAnswered && (isEmergency || answer.RouteCount == 0) {
 				listed = append(listed, answer)
 			}
 		}

@@ -151,7 +151,7 @@ func (f *Forwarder) computeDebounce() time.Duration {
 	count := 1 + len(known.probes)
 	debounce := min(time.Duration(count)*4*time.Millisecond, f.cycle.PollInterval(), maxPause)
 	if known.hasIslands() { // The size of a report then does not depend on the count.
-		debounce = min(debounce, 100*time.Millisecond+time.Duration(count)*400*time.Microsecond)
+		debounce = min(debounce, 100*time.Millisecond+time.Duration(count)*100*time.Microsecond)
 	}
 	return debounce
 }
@@ -232,7 +232,7 @@ func (r *forwardedReport) updateSummary(known knownProbes) bool {
 	if r.summarizedAt == list {
 		return false
 	}
-	through, listed := summarizeAnswers(list.probes, r.report.Answers)
+	through, listed := list.summarizeAnswers(r.report.Answers)
 	hasChanged := through > r.through || !slices.Equal(listed, r.listed)
 	r.through, r.listed, r.summarizedAt = through, listed, list
 	return hasChanged

@@ -43,7 +43,7 @@ type gateEvaluation struct {
 	number     uint64
 	// awaited holds the routers whose answers the gate needs.
 	awaited routerSet
-	// nameLimit bounds each list of routers in the evidence.
+	// nameLimit bounds each list of routers in the evidence. With 0, only api.GateEvidence.IsOpen is exact.
 	nameLimit int
 	evidence  api.GateEvidence
 }
@@ -230,9 +230,13 @@ func (e *gateEvaluation) addAnswers(group *routerGroup) {
 	if e.awaited != nil {
 		totals = outputTotals{}
 		for _, v := range routers[:behindCount] {
+			_, isListed := findAnswer(v.report.Answers, probe)
 			if e.awaited.containsRouter(v) {
 				totals = totals.addRouter(v)
-			} else if _, isListed := findAnswer(v.report.Answers, probe); !isListed {
+				if !isListed && e.nameLimit == 0 && !e.isSkipped(group.groupKey) {
+					break // The gate is closed, and the caller needs no more.
+				}
+			} else if !isListed {
 				releasedCount++
 			}
 		}

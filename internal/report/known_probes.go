@@ -24,7 +24,20 @@ type knownProbes struct {
 }
 
 // islandList holds the probes of one island and those of the federation, sorted by number.
-type islandList struct{ probes []addressedProbe }
+type islandList struct {
+	probes []addressedProbe
+	// byWaveID holds their indexes, in the order of compareWaveIDs.
+	byWaveID []int32
+}
+
+func newIslandList(probes []addressedProbe) *islandList {
+	list := &islandList{probes, make([]int32, len(probes))}
+	for index := range probes {
+		list.byWaveID[index] = int32(index)
+	}
+	slices.SortFunc(list.byWaveID, func(x, y int32) int { return compareWaveIDs(getProbeID(probes[x].Probe), getProbeID(probes[y].Probe)) })
+	return list
+}
 
 func (k knownProbes) hasIslands() bool { return k.assignmentDigest != 0 }
 
@@ -50,14 +63,16 @@ func (k knownProbes) applyResponse(response probeResponse) (next knownProbes, er
 	for _, probe := range next.probes {
 		byIsland[probe.islandID] = append(byIsland[probe.islandID], probe)
 	}
-	next.lists = map[uint64]*islandList{federationID: {byIsland[federationID]}}
+	next.lists = map[uint64]*islandList{federationID: newIslandList(byIsland[federationID])}
 	for _, id := range next.islandIDs {
 		if next.lists[id] != nil {
 			continue
 		}
-		next.lists[id] = &islandList{sortedset.Union(byIsland[id], byIsland[federationID], compareAddressedProbes)}
-		if earlier := k.lists[id]; earlier != nil && slices.Equal(earlier.probes, next.lists[id].probes) {
+		probes := sortedset.Union(byIsland[id], byIsland[federationID], compareAddressedProbes)
+		if earlier := k.lists[id]; earlier != nil && slices.Equal(earlier.probes, probes) {
 			next.lists[id] = earlier // The summaries against it stay valid.
+		} else {
+			next.lists[id] = newIslandList(probes)
 		}
 	}
 	return next, err

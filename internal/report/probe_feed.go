@@ -7,6 +7,7 @@ import (
 	"hash/fnv"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
@@ -19,6 +20,12 @@ import (
 
 // maxHistoryChangeCount covers two waves of every probe.
 const maxHistoryChangeCount = 4 * MaxProbeCount
+
+// publicationIntervalPerProbe keeps the share of a core that new versions take near a twentieth, since each lists every probe.
+const publicationIntervalPerProbe = 20 * time.Microsecond
+
+// maxRepeatedProbeBytes bounds a difference that a cache with push also gets in response to its reports.
+const maxRepeatedProbeBytes = 64 * addressedProbeSize
 
 type probeChange = sortedset.Change[addressedProbe]
 
@@ -39,6 +46,15 @@ type probeHistory struct {
 	awaitedPositions []model.Position
 	awaitedNumber    uint64
 	drainProbeCount  int
+	// encodings maps each encodingKey to the result of encodeProbes, which most caches of a large island share.
+	encodings *sync.Map
+	// nextVersionAt is the earliest time of the next version, unless an island has changed.
+	nextVersionAt time.Time
+}
+
+type encodingKey struct {
+	knownNumber uint64
+	islandIDs   string
 }
 
 // addVersion takes a sorted list without duplicates, and returns the islands whose probes have changed.
@@ -53,7 +69,7 @@ func (h *probeHistory) addVersion(number uint64, probes []addressedProbe) (islan
 		h.changes = h.changes[excessCount:]
 	}
 	h.version.Number = number
-	h.probes = probes
+	h.probes, h.encodings = probes, &sync.Map{}
 	return islandIDs
 }
 
@@ -72,20 +88,30 @@ func (h *probeHistory) encodeProbes(request *cacheRequest, assigned *assignment)
 		}
 		return result
 	}
+	encode := sync.OnceValues(func() (added, removed []byte) { return h.encodeDifference(known.Number, assigned) })
+	if h.encodings != nil {
+		shared, _ := h.encodings.LoadOrStore(encodingKey{known.Number, assigned.packedIslandIDs}, encode)
+		encode = shared.(func() ([]byte, []byte))
+	}
+	result.PackedProbes, result.PackedRemovedProbes = encode()
+	return result
+}
+
+func (h *probeHistory) encodeDifference(knownNumber uint64, assigned *assignment) (added, removed []byte) {
 	var changes []probeChange
-	for index := len(h.changes) - 1; index >= 0 && h.changes[index].number > known.Number; index-- {
+	for index := len(h.changes) - 1; index >= 0 && h.changes[index].number > knownNumber; index-- {
 		if assigned.islandIDs[h.changes[index].Item.islandID] {
 			changes = append(changes, h.changes[index].probeChange)
 		}
 	}
 	for _, change := range sortedset.Minimize(changes, compareAddressedProbes) {
 		if change.Withdraw {
-			result.PackedRemovedProbes = appendAddressedProbe(result.PackedRemovedProbes, change.Item)
+			removed = appendAddressedProbe(removed, change.Item)
 		} else {
-			result.PackedProbes = appendAddressedProbe(result.PackedProbes, change.Item)
+			added = appendAddressedProbe(added, change.Item)
 		}
 	}
-	return result
+	return added, removed
 }
 
 // assignment holds the islands of one cache's routers in one snapshot. It is immutable.
@@ -95,6 +121,8 @@ type assignment struct {
 	packed    []byte
 	digest    uint64
 	islandIDs map[uint64]bool
+	// packedIslandIDs is equal for equal islandIDs.
+	packedIslandIDs string
 }
 
 // getAssignment uses the latest snapshot, to which the probes refer.
@@ -114,6 +142,11 @@ func (a *Aggregator) getAssignment(caller identity.Identity) *assignment {
 			result.islandIDs[id] = true
 		}
 	}
+	var packedIDs []byte
+	for _, id := range slices.Sorted(maps.Keys(result.islandIDs)) {
+		packedIDs = binary.BigEndian.AppendUint64(packedIDs, id)
+	}
+	result.packedIslandIDs = string(packedIDs)
 	digest := fnv.New64a()
 	_, _ = digest.Write(result.packed)
 	result.digest = digest.Sum64() | 1
@@ -148,6 +181,11 @@ func (s *Server) refreshProbes(now time.Time) {
 	if aggregator.probeVersion == history.version.Number {
 		return
 	}
+	if now.Before(history.nextVersionAt) && aggregator.readdressedVersion <= history.version.Number {
+		s.scheduleCheck(true)
+		return
+	}
+	history.nextVersionAt = now.Add(limitInterval(time.Duration(len(history.probes)) * publicationIntervalPerProbe))
 	changedIDs := history.addVersion(aggregator.probeVersion, aggregator.listAddressedProbes())
 	history.drainProbeCount = aggregator.probeCount
 	next := emergencyState{waves: api.EmergencyWaves{}, purgePositions: aggregator.listAwaitedPositions()}
@@ -235,6 +273,9 @@ func (h *probeHistory) buildResponse(request *cacheRequest, assigned *assignment
 		return response, true
 	}
 	islands := h.encodeProbes(request, assigned)
+	if request.HasPush && islands.IsDifference && len(islands.PackedProbes)+len(islands.PackedRemovedProbes) > maxRepeatedProbeBytes {
+		return probeResponse{Version: request.Known}, false // Its long-poll brings the difference.
+	}
 	response.Islands = islands
 	return response, !islands.IsDifference || len(islands.PackedProbes)+len(islands.PackedRemovedProbes) > 0 ||
 		h.awaitedNumber > request.Known.Number

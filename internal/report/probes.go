@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -53,6 +54,10 @@ type probeRegistry struct {
 	countProbes map[api.Probe]*registeredProbe
 	// probeVersion rises with each change of what caches receive, and provides the numbers of probes.
 	probeVersion uint64
+	// readdressedVersion is the last one in which a probe's islands changed.
+	readdressedVersion uint64
+	// nextExpiryAt is no later than the expiry of any probe.
+	nextExpiryAt time.Time
 }
 
 func newProbeRegistry() probeRegistry {
@@ -114,7 +119,7 @@ func (a *Aggregator) SetProbes(asn uint32, gates []api.GateQuery, now, expiresAt
 		if registered == nil || registered.Probe != probe {
 			registered = a.registerWave(previous, probe, routerID{asn, gate.Router}, now)
 		}
-		registered.expiresAt = expiresAt
+		registered.expiresAt, a.nextExpiryAt = expiresAt, clock.SelectEarlier(a.nextExpiryAt, expiresAt)
 		next[probe.Wave] = registered
 	}
 	if !maps.Equal(previous, next) {
@@ -164,7 +169,7 @@ func (a *Aggregator) readdressProbes(current *snapshot) {
 		}
 		if ids := listIslandIDs(islands); hasGrown || !slices.Equal(ids, registered.islandIDs) {
 			a.probeVersion++
-			registered.islandIDs = ids
+			registered.islandIDs, a.readdressedVersion = ids, a.probeVersion
 		}
 		if hasGrown {
 			registered.number = a.probeVersion
@@ -188,7 +193,7 @@ func (a *Aggregator) addCountProbes(signer routerID, probes []api.Probe, now, ex
 		if a.countProbes[probe] == nil {
 			a.countProbes[probe] = a.registerProbe(probe, current.resolveScope(signer, nil), now)
 		}
-		a.countProbes[probe].expiresAt = expiresAt
+		a.countProbes[probe].expiresAt, a.nextExpiryAt = expiresAt, clock.SelectEarlier(a.nextExpiryAt, expiresAt)
 	}
 	return true
 }
@@ -203,6 +208,9 @@ func (r *probeRegistry) removeCountProbes(isRemoved func(api.Probe, *registeredP
 
 // ExpireProbes removes the probes of CAs that stopped renewing them.
 func (a *Aggregator) ExpireProbes(now time.Time) {
+	if now.Before(a.nextExpiryAt) {
+		return
+	}
 	for asn, probes := range a.drainProbes {
 		for _, registered := range probes { // All have the same expiry.
 			if now.After(registered.expiresAt) {
@@ -212,6 +220,10 @@ func (a *Aggregator) ExpireProbes(now time.Time) {
 		}
 	}
 	a.removeCountProbes(func(_ api.Probe, registered *registeredProbe) bool { return now.After(registered.expiresAt) })
+	a.nextExpiryAt = now.Add(time.Duration(a.cycle))
+	a.forEachProbe(func(registered *registeredProbe) {
+		a.nextExpiryAt = clock.SelectEarlier(a.nextExpiryAt, registered.expiresAt)
+	})
 }
 
 // listAddressedProbes returns each probe once for each of its islands, sorted by number.

@@ -41,7 +41,7 @@ func TestSummaryIsBoundedAndNeverChangesAnAnswer(t *testing.T) {
 		var probes []addressedProbe
 		var answers []api.ProbeAnswer
 		exceptionShare, exceptionCount := random.Float64()*random.Float64(), 0
-		for index := range random.Uint64N(600) {
+		for index := range random.Uint64N(10 * maxExceptionCount) {
 			probe := api.Probe{Key: testProbe.Key, Wave: random.Uint64(), PreviousWave: 1, Emergency: random.IntN(50) == 0}
 			probes = append(probes, addressedProbe{Probe: probe, number: 1 + 2*index})
 			answer := api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, Quiescent: true}
@@ -54,7 +54,7 @@ func TestSummaryIsBoundedAndNeverChangesAnAnswer(t *testing.T) {
 			}
 		}
 		answers = normalizeAnswers(answers)
-		through, listed := summarizeAnswers(probes, answers)
+		through, listed := newIslandList(probes).summarizeAnswers(answers)
 		repeats := slices.DeleteFunc(slices.Clone(listed), func(a api.ProbeAnswer) bool { return a.RouteCount != 0 || a.Quiescent })
 		require.LessOrEqual(t, len(listed)-len(repeats), 2*maxExceptionCount)
 		report, err := unpackReport(packReport(api.RouterReport{Answers: listed}))
@@ -78,7 +78,7 @@ func TestSummaryOfARestartedRouterLetsManyGatesStartTheirNextWave(t *testing.T) 
 		probes = append(probes, addressedProbe{Probe: api.Probe{Key: testProbe.Key, Wave: number, PreviousWave: 1}, number: number})
 		answers = append(answers, api.ProbeAnswer{Key: testProbe.Key, Wave: number})
 	}
-	through, listed := summarizeAnswers(probes, answers)
+	through, listed := newIslandList(probes).summarizeAnswers(answers)
 	require.GreaterOrEqual(t, through, uint64(1024))
 	require.LessOrEqual(t, len(listed), maxRepeatCount+2*maxExceptionCount)
 	require.Equal(t, answers[:len(listed)], listed)

@@ -52,9 +52,11 @@ type Server struct {
 	waiters    map[*gateWaiter]struct{}
 	// isCheckScheduled means that the timer of notifyGateWaiters is running.
 	isCheckScheduled bool
-	history          probeHistory
-	pollers          map[*probePoller]struct{}
-	emergencies      emergencySignal
+	// checkedCounts holds the Aggregator.refreshCount of the last check of the emergencies' waiters, and of all.
+	checkedCounts struct{ emergency, all uint64 }
+	history       probeHistory
+	pollers       map[*probePoller]struct{}
+	emergencies   emergencySignal
 }
 
 // gateWaiter is a CA's long-poll. done closes when one of its gates is open, or a later request supersedes it.
@@ -104,7 +106,7 @@ func (s *Server) Reset(epoch uint64, foreignPeerRouters []uint64) {
 	s.submitChange(func() {
 		s.releaseWaiters()
 		s.aggregator = NewAggregator(s.cycle)
-		s.epoch = epoch
+		s.epoch, s.checkedCounts.emergency, s.checkedCounts.all = epoch, 0, 0
 		s.aggregator.SetRouterList(s.routerList, s.clock.advanceTime(s.cycle))
 		s.aggregator.InheritForeignPeers(foreignPeerRouters)
 		s.applyExemptions()
@@ -307,10 +309,17 @@ func (s *Server) scheduleCheck(hasUncheckedWaiters bool) {
 func isEmergencyGate(gate api.GateQuery) bool { return gate.Emergency || gate.Probe.Emergency }
 
 func (s *Server) releaseOpenWaiters(now time.Time, includesScheduled bool) {
-	for waiter := range s.waiters {
-		if (includesScheduled || waiter.hasEmergency) && s.hasOpenGate(waiter, now) {
-			close(waiter.done)
-			delete(s.waiters, waiter)
+	checkedCount := &s.checkedCounts.emergency
+	if includesScheduled {
+		checkedCount = &s.checkedCounts.all
+	}
+	if len(s.waiters) > 0 && *checkedCount != s.aggregator.refreshSnapshot(now).refreshCount {
+		*checkedCount = s.aggregator.refreshCount
+		for waiter := range s.waiters {
+			if (includesScheduled || waiter.hasEmergency) && s.hasOpenGate(waiter, now) {
+				close(waiter.done)
+				delete(s.waiters, waiter)
+			}
 		}
 	}
 	s.refreshProbes(now)

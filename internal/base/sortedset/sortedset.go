@@ -103,7 +103,11 @@ func Apply[T any](set []T, changes []Change[T], compare func(T, T) int) ([]T, er
 	}
 	result := make([]T, 0, max(size, 0))
 	for _, change := range changes {
-		index, found := slices.BinarySearchFunc(set, change.Item, compare)
+		end := 1 // An exponential search takes constant time where the changes are dense.
+		for end < len(set) && compare(set[end-1], change.Item) < 0 {
+			end *= 4
+		}
+		index, found := slices.BinarySearchFunc(set[:min(end, len(set))], change.Item, compare)
 		result = append(result, set[:index]...)
 		set = set[index:]
 		switch {

@@ -23,9 +23,7 @@ const maxRememberedWaves = 8
 // Parameters of ComputePause.
 const (
 	pausePerProbe = 200 * time.Microsecond
-	// A federation with more keys also has more routers, whose reports all reach one leader.
-	pausePerSquaredProbe = 500 * time.Nanosecond
-	maxPause             = 3 * time.Second
+	maxPause      = 500 * time.Millisecond
 )
 
 // maxEmergencyProbeCount bounds the probes that are answered without a pause, because any member can declare emergencies.
@@ -198,8 +196,7 @@ func (t *Tracker) trackKeys(probes []api.Probe, now time.Time) {
 // ComputePause returns how long a router lets signals of progress coalesce after AnswerProbes. Each call visits
 // every probe, and every probe causes signals, so without a pause the CPU time is quadratic in the probe count.
 func ComputePause(probeCount int, cycle model.Cycle) time.Duration {
-	pause := time.Duration(probeCount)*pausePerProbe + time.Duration(probeCount*probeCount)*pausePerSquaredProbe
-	return min(pause, maxPause, cycle.PollInterval()/10).Truncate(time.Millisecond)
+	return min(time.Duration(probeCount)*pausePerProbe, maxPause, cycle.PollInterval()/10).Truncate(time.Millisecond)
 }
 
 // SplitProbes separates the probes that are answered during a pause too from the others.
