@@ -91,6 +91,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [key-custody](key-custody.md) | A key file may hold a reference to a key in a token or a TPM | Copies, backups and standbys need no second procedure |
 | [ca-key-replacement](ca-key-replacement.md) | New CA keys are derived, and old keys certify new ones | Standbys and old backups have the key; no route changes |
 | [tls-identity](tls-identity.md) | One root, and a name-constrained intermediate per member | Members issue their own credentials and cannot act as another |
+| [tls-renewal](tls-renewal.md) | A renewal keeps the key and the issue time, and travels through the replicas | No setting, no secret on the wire, and every revocation covers it |
 | [tls-revocation-by-subject](tls-revocation-by-subject.md) | CRL entries name a subject and a time | A revocation covers every host's certificates and survives file copies |
 
 ## Repository
