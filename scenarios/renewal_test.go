@@ -118,7 +118,16 @@ func TestNodesRegainARenewalThatTheyHaveLostWithTheirDisks(t *testing.T) {
 	l := startShortLivedLab(t)
 	certificatePath := filepath.Join(filepath.Dir(l.ResolvePath(l.FindNode("router:a").ConfigFile)), "tls", "cert.pem")
 	original := testutil.Must(os.ReadFile(certificatePath))
+	restoreAuthority := l.backUpAuthority(64501)
 	time.Sleep(shortLifetime + time.Second)
+
+	// Every certificate of this backup has expired.
+	restored := l.FindNode("ca:64501")
+	l.killNode(restored)
+	restoreAuthority()
+	require.NoError(t, l.supervisor.WipeData(t.Context(), restored))
+	l.startNode(restored)
+	l.runJSON(nil, "health", "--wait", "1m")
 
 	for _, id := range []string{"router:a", "cache:64500", "replica:0", "ca:64500", "ca:ta"} {
 		node := l.FindNode(id)
@@ -149,6 +158,31 @@ func TestNodesRegainARenewalThatTheyHaveLostWithTheirDisks(t *testing.T) {
 	restartedAt := time.Now()
 	require.NoError(t, l.supervisor.StartNodes(t.Context(), router))
 	l.waitForLogText(router, restartedAt, "issue it again")
+}
+
+func (l *testLab) backUpAuthority(asn uint32) (restore func()) {
+	authority, backup := l.ResolvePath(inventory.GetNetworkDirectory(asn)), filepath.Join(l.t.TempDir(), "backup")
+	require.NoError(l.t, os.CopyFS(backup, os.DirFS(authority)))
+	return func() {
+		require.NoError(l.t, errors.Join(os.RemoveAll(authority), os.CopyFS(authority, os.DirFS(backup))))
+	}
+}
+
+func TestRouterWithoutCachesRenewsThroughTheRelay(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
+	l := startShortLivedLab(t)
+	router, blockedAt := l.FindNode("router:a"), time.Now()
+	l.blockConnections(func(connection inventory.Connection) bool {
+		return connection.Source == router.ID && connection.Kind == inventory.KindRTR
+	})
+	time.Sleep(shortLifetime + 10*time.Second)
+	l.waitForLogText(router, blockedAt, "TLS certificate renewed")
+	var view api.ViewStatus
+	l.runJSON(&view, "view", "show", "a")
+	assert.EqualValues(t, "fresh", view.State)
+	l.waitForAlarm(router, "caches_unreachable")
 }
 
 func (l *testLab) waitForLogText(node *inventory.Node, since time.Time, text string) {
@@ -238,7 +272,6 @@ func TestRevokedIdentityCannotRenew(t *testing.T) {
 		return
 	}
 	l := startShortLivedLab(t, "--standby-cas")
-	authority, backup := l.ResolvePath(inventory.GetNetworkDirectory(64500)), filepath.Join(t.TempDir(), "backup")
 	stolen := l.issueCredentials(64500, "operator", "anna", "--lifetime", shortLifetime.String())
 	original := loadCredentials(stolen)
 	cas := l.FilterNodes(func(node *inventory.Node) bool { return node.Role == identity.RoleCA && node.ASN == 64500 })
@@ -246,7 +279,7 @@ func TestRevokedIdentityCannotRenew(t *testing.T) {
 	require.Zero(t, l.runWithCredentials(stolen, "key", "list").ExitCode)
 	renewed := loadCredentials(stolen)
 	require.True(t, renewed.Expiry().After(original.Expiry()))
-	require.NoError(t, os.CopyFS(backup, os.DirFS(authority)))
+	restoreAuthority := l.backUpAuthority(64500)
 	require.NoError(t, l.supervisor.BackUpData(t.Context(), "early", cas...))
 
 	l.runJSON(nil, "tls", "revoke", "operator", "anna", "--asn", "64500")
@@ -255,7 +288,7 @@ func TestRevokedIdentityCannotRenew(t *testing.T) {
 
 	// Both hosts return from before the revocation, and the other one takes over.
 	require.NoError(t, l.supervisor.KillNodes(t.Context(), cas...))
-	require.NoError(t, errors.Join(os.RemoveAll(authority), os.CopyFS(authority, os.DirFS(backup))))
+	restoreAuthority()
 	require.NoError(t, l.supervisor.RestoreData(t.Context(), "early", cas...))
 	l.startNode(cas[1])
 	addresses := []string{cas[1].APIAddress, l.FindNode("replica:0").APIAddress}
