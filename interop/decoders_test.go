@@ -84,8 +84,10 @@ func (w *workspace) listPackets(filter string) (string, error) {
 func (w *workspace) checkCapture(t *testing.T) {
 	// tshark reads the body of Pathseal's extension message as ORF entries, and refuses one above 4,096 bytes (RFC 8654).
 	const isExtension = "(bgp.route_refresh.safi == 243 || (bgp.type == 5 && bgp.length > 4096))"
+	// It also predates the ASPA PDU. rtrclient gets the rest of each such response in version 1.
+	const hasASPA = "(rpki-rtr.version == 2 && rpki-rtr.pdu_type == 11)"
 	for _, filter := range []string{
-		"(_ws.malformed || _ws.expert.severity == error || _ws.expert.group == malformed) && !" + isExtension,
+		"(_ws.malformed || _ws.expert.severity == error || _ws.expert.group == malformed) && !" + isExtension + " && !" + hasASPA,
 		fmt.Sprintf("(%s || bgp.route_refresh.safi >= 241) && ip.addr in {%s, %s}",
 			isExtension, birdNetwork.getAddress(), frrNetwork.getAddress()),
 	} {
@@ -98,6 +100,7 @@ func (w *workspace) checkCapture(t *testing.T) {
 		"bgp.cap.type == 7",
 		"bgp.update.path_attribute.bgpsec.ss.sig && bgp.update.path_attribute.mp_reach_nlri.afi == 1",
 		"bgp.update.path_attribute.bgpsec.ss.sig && bgp.update.path_attribute.mp_reach_nlri.afi == 2",
+		hasASPA,
 		"rpki-rtr.pdu_type == 0",
 		"rpki-rtr.pdu_type == 9 && rpki-rtr.length == 123",
 	} {

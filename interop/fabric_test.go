@@ -113,7 +113,7 @@ func initializeFabric(t *testing.T, topologyFiles map[string]string) *fabric {
 		f.writeFile("topology/"+name, content)
 	}
 	f.runProgram(t, programPathseal, "lab", "init", "lab", "--topology", "topology", "--cycle", "5s", "--hold-time", "30s", "--roas",
-		"--signature-format", "bgpsec")
+		"--signature-format", "bgpsec", "--aspa")
 	var err error
 	f.lab, err = inventory.Load(f.resolvePath("lab"))
 	require.NoError(t, err)

@@ -74,6 +74,7 @@ func TestInteroperability(t *testing.T) {
 	})
 	stopCapture()
 	t.Run("TsharkFindsNothingMalformed", f.checkCapture)
+	t.Run("ASPARejectsBIRDsInventedAdjacency", f.checkInventedAdjacency)
 }
 
 // rollAllKeys runs a scheduled rollover on every signing router at once, and calls poll until all are done.

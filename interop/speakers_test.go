@@ -15,7 +15,7 @@ router id %s;
 protocol device {}
 protocol static { ipv4; %s}
 protocol static { ipv6; %s}
-`, n.getAddress(), routes[true], routes[false])
+`, n.getAddress(), routes[true], routes[false]) + formatBIRDForgery()
 	for _, peer := range []network{n - 1, n + 1} {
 		text += fmt.Sprintf(`protocol bgp {
 	local %s port %s as %d;

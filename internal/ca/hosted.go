@@ -28,6 +28,7 @@ type HostedSettings struct {
 	EventLogFile config.Path     `toml:"event_log_file,omitempty"`
 	ROAFile      config.Path     `toml:"roa_file,omitempty"`
 	ROAs         []ROAConfig     `toml:"roa,omitempty"`
+	ASPAs        []ASPAConfig    `toml:"aspa,omitempty"`
 	Routers      []RouterConfig  `toml:"router,omitempty"`
 }
 
@@ -89,7 +90,7 @@ func (c *Config) loadMemberConfig(asn uint32, path string) (*Config, error) {
 	settings.CertificateFile = config.Path(filepath.Join(directory, CertificateFileName))
 	settings.DataDirectory = config.Path(c.GetMemberDataDirectory(asn))
 	settings.KeyLifetime, settings.Freeze, settings.EventLogFile = cmp.Or(own.KeyLifetime, c.KeyLifetime), own.Freeze, own.EventLogFile
-	settings.ROAFile, settings.ROAs, settings.Routers = own.ROAFile, own.ROAs, own.Routers
+	settings.ROAFile, settings.ROAs, settings.ASPAs, settings.Routers = own.ROAFile, own.ROAs, own.ASPAs, own.Routers
 	if err := settings.Validate(); err != nil {
 		return nil, config.NewFileError(path, err)
 	}

@@ -17,6 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/repo"
 	"pathseal.example/pathseal/internal/router"
 	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/aspa"
 )
 
 const tlsDirectoryName = "tls"
@@ -80,8 +81,22 @@ func (p *plan) buildCAConfig(node *inventory.Node, common daemon.Common) *ca.Con
 	settings.KeyLifetime = config.Duration(p.options.KeyLifetime)
 	settings.SilenceTimeout = p.inventory.HoldTime + p.inventory.RestartTime
 	settings.ROAFile = referToLabFile(getNetworkFile(node.ASN, roaFileName))
-	settings.Routers = p.listRouterConfigs(node)
+	settings.Routers, settings.ASPAs = p.listRouterConfigs(node), p.listASPAConfigs(node.ASN)
 	return settings
+}
+
+// listASPAConfigs returns the providers of network asn, with InitOptions.ASPA.
+func (p *plan) listASPAConfigs(asn uint32) []ca.ASPAConfig {
+	if !p.options.ASPA {
+		return nil
+	}
+	record := aspa.NewRecord(asn, []uint32{0})
+	for _, relationship := range p.topology.Relationships {
+		if relationship.B == asn && !relationship.Peering {
+			record = record.AddProviders([]uint32{relationship.A})
+		}
+	}
+	return []ca.ASPAConfig{{Providers: record.Providers}}
 }
 
 func (p *plan) listRouterConfigs(authority *inventory.Node) (routers []ca.RouterConfig) {

@@ -79,7 +79,7 @@ func (p *plan) writeHostedCAs(asn uint32) (err error) {
 			err = errors.Join(err, readErr, durable.CreateMissingFile(filepath.Join(directory, path.Base(source)), content, 0o600))
 		}
 		err = errors.Join(err, config.Write(m.ResolvePath(node.ConfigFile), &ca.HostedSettings{
-			EventLogFile: config.Path(path.Base(node.EventLog)), Routers: p.listRouterConfigs(node),
+			EventLogFile: config.Path(path.Base(node.EventLog)), Routers: p.listRouterConfigs(node), ASPAs: p.listASPAConfigs(asn),
 			ROAFile: "../../" + referToLabFile(getNetworkFile(asn, roaFileName)),
 		}))
 	}

@@ -54,6 +54,8 @@ type InitOptions struct {
 	ROAs                *bool
 	// RouteReflectors replaces the full iBGP mesh of each network with two reflectors.
 	RouteReflectors bool
+	// ASPA makes each network that has a CA publish its providers.
+	ASPA bool
 	// StandbyCAs gives each network that has a CA a second one.
 	StandbyCAs bool
 	// HostedCAs runs the members' CAs in one process of the federation, or two with StandbyCAs.

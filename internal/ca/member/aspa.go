@@ -2,13 +2,11 @@ package member
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"net/http"
 	"slices"
 
 	"pathseal.example/pathseal/internal/authority"
-	"pathseal.example/pathseal/internal/authority/logclient"
 	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/node/api"
@@ -46,10 +44,10 @@ func (m *member) registerASPAHandlers() {
 // handleASPAChange returns once the repository has published the change.
 func (m *member) handleASPAChange(request *http.Request, input api.ASPAChange) (result api.ASPAResult, err error) {
 	ctx := request.Context()
-	if !m.waitUntil(ctx, ca.RecordTimeout, func() bool { return m.recovered && m.log.GetView().Revision > 0 }) {
-		return result, httpapi.Errorf(http.StatusServiceUnavailable, "this CA has not read the member's log; nothing was changed")
+	if !m.waitForRecovery(ctx) {
+		return result, httpapi.Errorf(http.StatusServiceUnavailable, "this CA has not reached the repository; nothing was changed")
 	}
-	state := m.log.GetView().State
+	state, _ := m.log.getState()
 	previous := state.ASPAs.GetRecord(cmp.Or(input.Customer, m.Settings.ASN))
 	next, err := applyASPAChange(previous, input)
 	if err == nil && len(next.Providers) > 0 && !m.GetIssuer().Certificate.Resources.ContainsASN(next.Customer) {
@@ -63,7 +61,15 @@ func (m *member) handleASPAChange(request *http.Request, input api.ASPAChange) (
 		return result, nil
 	}
 	event := memberlog.Author{Member: m.Settings.ASN, Actor: httpapi.GetCaller(request).String()}.ChangeASPA(next)
-	if err := m.commitASPAChange(ctx, previous, next, event); err != nil {
+	err = m.commitPlan(ctx, func(latest memberlog.State) ([]authority.Event, error) {
+		if current := latest.ASPAs.GetRecord(next.Customer); current.Equal(next) {
+			return nil, nil
+		} else if !current.Equal(previous) { // The assessment is outdated.
+			return nil, httpapi.Errorf(http.StatusPreconditionFailed, "the ASPA of AS%d has changed meanwhile; repeat the command", next.Customer)
+		}
+		return []authority.Event{event}, nil
+	})
+	if err != nil {
 		return result, err
 	}
 	m.Daemon.Logger.Info("ASPA changed", "customer", next.Customer, "provider_count", len(next.Providers), "risks", result.Risks,
@@ -75,24 +81,6 @@ func (m *member) handleASPAChange(request *http.Request, input api.ASPAChange) (
 		return result, httpapi.Errorf(http.StatusGatewayTimeout, "the change is durable but not published yet; the CA keeps retrying")
 	}
 	return result, nil
-}
-
-// commitASPAChange commits event only on the record that was assessed, unless the log already has next.
-func (m *member) commitASPAChange(ctx context.Context, previous, next aspa.Record, event authority.Event) error {
-	ctx, cancel := context.WithTimeout(ctx, ca.RecordTimeout)
-	defer cancel()
-	var conflict error
-	_, err := m.log.Commit(ctx, func(view logclient.View[memberlog.State]) (change logclient.Change[memberlog.State], _ error) {
-		switch current := view.State.ASPAs.GetRecord(next.Customer); {
-		case current.Equal(next):
-		case current.Equal(previous):
-			change.Events = []authority.Event{event}
-		default:
-			conflict = httpapi.Errorf(http.StatusPreconditionFailed, "the ASPA of AS%d has changed meanwhile; repeat the command", next.Customer)
-		}
-		return change, conflict
-	})
-	return cmp.Or(conflict, ca.ExplainCommitError(err))
 }
 
 func applyASPAChange(previous aspa.Record, input api.ASPAChange) (aspa.Record, error) {

@@ -63,7 +63,7 @@ func (h *hostLog) assessASPAChange(
 // fetchPeers calls the router at its address in the host's file, and then at the enrolled one.
 func (h *hostLog) fetchPeers(ctx context.Context, router memberlog.Router) (peers []api.Peer, err error) {
 	listed, _ := h.file.Load().Routers.FindRouter(router.Name)
-	for _, address := range slices.Compact([]string{cmp.Or(listed.Address, router.Address), router.Address}) {
+	for _, address := range slices.Compact([]string{cmp.Or(getCallAddress(listed), getCallAddress(router)), getCallAddress(router)}) {
 		client := newRouterClient(h.node, h.connections, ca.RouterConfig{Name: router.Name, Address: address})
 		callContext, cancel := context.WithTimeout(ctx, signerCheckTimeout)
 		err = client.sendRequest(callContext, http.MethodGet, api.PathPeers, nil, &peers)

@@ -85,6 +85,7 @@ func newLabInitCommand() *cobra.Command {
 		"run the replicas, the trust anchor and the backup caches on the further hosts `A,B,...`")
 	flags.Var(&options.Ports, "ports", "range of the TCP ports that the lab listens on")
 	flags.BoolVar(&issueROAs, "roas", false, "issue ROAs (default: up to 100 routers and 20,000 prefixes)")
+	flags.BoolVar(&options.ASPA, "aspa", false, "publish the providers of each network that has a CA")
 	flags.BoolVar(&options.Direct, "direct", false, "leave BGP links without proxies, for benchmarks; rules out faults on them")
 	flags.BoolVar(&options.BFD, "bfd", false, "run BFD on every BGP link")
 	flags.BoolVar(&options.RouteReflectors, "route-reflectors", false, "give each network two route reflectors instead of a full iBGP mesh")

@@ -37,8 +37,8 @@ func newRootCommand() *cobra.Command {
 			newBenchPeersCommand(), newBenchCustomersCommand(), newBenchEmergencyCommand(), newBenchFailuresCommand(),
 			newBenchRouteServerCommand(),
 			newBenchControlCommand()))
-	addSection(root, "Operation", newRolloverCommand(), newKeyCommand(), newScheduleCommand(), newROACommand(), newRouteCommand(),
-		newPeerCommand(), newViewCommand(), newHealthCommand(), newDashboardCommand())
+	addSection(root, "Operation", newRolloverCommand(), newKeyCommand(), newScheduleCommand(), newROACommand(), newASPACommand(),
+		newRouteCommand(), newPeerCommand(), newViewCommand(), newHealthCommand(), newDashboardCommand())
 	addSection(root, "Daemons", newGroupCommand("router", "Run a BGP router", newRunCommand(router.Run)),
 		newCacheCommand(), newCACommand(), newRepoCommand())
 	addSection(root, "Deployment", newJoinCommand(), newTokenCommand(), newFederationCommand(), newMemberCommand(),

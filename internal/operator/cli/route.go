@@ -72,7 +72,10 @@ func formatRouteDetail(output *textOutput, route api.Route) {
 		marker = "*"
 	}
 	if route.Peer != "" {
-		source = fmt.Sprintf("from %s, local preference %d, origin %s, ASPA %s", route.Peer, route.LocalPref, route.OriginState, route.ASPAState)
+		source = fmt.Sprintf("from %s, local preference %d, origin %s", route.Peer, route.LocalPref, route.OriginState)
+	}
+	if route.Peer != "" && route.ASPAState != "" { // A router of release 0.3.0 has none.
+		source += ", ASPA " + route.ASPAState
 	}
 	if route.Retained {
 		source += ", retained by graceful restart"

@@ -40,6 +40,7 @@ function explainUnsigned(route, { bgpsec, bgpsec_peers: bgpsecPeers = [], fallba
 function listFacts(route) {
   return [
     `origin ${route.origin_state}`,
+    route.peer && route.aspa_state && `ASPA ${route.aspa_state}`,
     route.peer && `local preference ${route.local_pref}`,
     route.blackhole ? "blackhole" : route.next_hop && `next hop ${route.next_hop}`,
     route.signature_format && `signature format ${route.signature_format}${route.prefix_set ? `,
