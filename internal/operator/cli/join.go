@@ -82,7 +82,7 @@ func readToken(argument string, input io.Reader) (token jointoken.Token, err err
 		if err != nil {
 			return token, err
 		}
-		argument = string(text)
+		argument = strings.TrimPrefix(string(text), "\ufeff")
 	}
 	if token, err = jointoken.Parse(argument); err != nil {
 		return token, &config.InputError{Err: err}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -45,7 +46,9 @@ func TestMemberGuide(t *testing.T) {
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(shell.Directory, name), []byte(text), 0o600))
 	}
-	require.Contains(t, shell.Run("unshare --net bash -eux hosts.sh"), "umea: scheduled rollover done")
+	output := shell.Run("unshare --net bash -eux hosts.sh")
+	require.Contains(t, output, "umea: scheduled rollover done")
+	t.Log(regexp.MustCompile(`(?m)^from the first command.*`).FindString(output))
 }
 
 func TestRouterAndCacheJoinAMembersOwnCA(t *testing.T) {

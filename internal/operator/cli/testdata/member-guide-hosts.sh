@@ -64,10 +64,10 @@ systemctl() {
 }
 export -f systemctl
 
-started_at=$EPOCHREALTIME
+started_at=$(date +%s%3N)
 run_on member env HOME=/var/lib/home bash -eux join.sh
 wait_until has_output '\* valid' show_route
-echo "from the first command to the signed route: $started_at to $EPOCHREALTIME"
+echo "from the first command to the signed route: $(($(date +%s%3N) - started_at)) ms"
 run_on member env HOME=/var/lib/home bash -eux check.sh
 wait_until has_output '"origin_state": "valid"' show_route --json
 has_output '\* valid' show_route

@@ -1,0 +1,47 @@
+package scenarios
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+func TestHostedTokenIsSingleUseAcrossATakeoverAndALostRepository(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
+	lab, directory := startHostedLab(t), t.TempDir()
+	createToken := func(name string) string {
+		var token api.JoinToken
+		servers := fmt.Sprintf("AS64500@%s,AS64500@%s", lab.standby.APIAddress, lab.active.APIAddress)
+		labtest.RunJSON(t, &token, lab.buildOperatorCommand(0, servers, "token", "create", "operator", name)...)
+		return token.Token
+	}
+	buildJoinCommand := func(token, name string) []string {
+		return []string{"join", token, "--directory", filepath.Join(directory, name)}
+	}
+	used, beforeTakeover, beforeRecovery := createToken("anna"), createToken("bo"), createToken("cia")
+	labtest.RunJSON(t, nil, buildJoinCommand(used, "anna")...)
+
+	labtest.RunJSON(t, nil, lab.buildOperatorCommand(0, lab.listServers(), "ca", "takeover")...)
+	lab.requireRefusal(1, "already used", buildJoinCommand(used, "refused"))
+	labtest.RunJSON(t, nil, buildJoinCommand(beforeTakeover, "bo")...)
+	lab.waitForState(lab.standby, 64500, api.LeaseActive)
+
+	labtest.RunJSON(t, nil, "lab", "run", lab.Directory, "--events", "majority-lost.json")
+	lab.requireRefusal(1, "already used", buildJoinCommand(used, "refused"))
+	lab.requireRefusal(1, "already used", buildJoinCommand(beforeTakeover, "refused"))
+	labtest.RunJSON(t, nil, buildJoinCommand(beforeRecovery, "cia")...)
+	require.NoDirExists(t, filepath.Join(directory, "refused"))
+
+	var tokens []api.JoinToken
+	labtest.RunJSON(t, &tokens, "token", "list", "--credentials", filepath.Join(directory, "cia"))
+	require.Len(t, tokens, 3)
+	lab.requireRefusal(2, "a hosted CA takes no router's address",
+		[]string{"ca", "enrol-router", "r9", "127.0.0.1:1", "--credentials", filepath.Join(directory, "cia")})
+}
