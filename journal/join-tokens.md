@@ -1,0 +1,35 @@
+# Joining with a token
+
+## Problem
+
+A member with three routers needed 23 commands and 18 hand-carried files, five of them private keys.
+
+## Decisions
+
+The options were compared by reasoning.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where a token lives | The member's log, with its use. The use and the enrolment are one commit. | A file at the CA: a takeover or a restore frees used tokens. A signed token without state: single use needs the log anyway, and it could be neither listed nor revoked. |
+| How the host knows the CA | The hash of the member's TLS authority, which is in the handshake's chain | The root's hash: it needs an unauthenticated download first, and a root's replacement would void every token. |
+| What a repetition gets | The logged certificate | A new one: it would start after a revocation of the first, and so undo it. |
+| Which key | One per token, on disk before the request | The host's existing key: after a leak, a new token would certify the leaked key. |
+| Who knows the caches | `[[cache]]` in the CA's file | The federation's log: better for a member's own CA, which now copies two tables. But the log has no addresses of nodes, and a cache does not know its public one. |
+| The CAs' addresses | The creator's `--server`, or `--ca` | `api_listen`, which may be a wildcard or behind a translator |
+| ROAs | A separate `roa add` | From `--originate`: a router's token would then authorize origins, and a ROA can invalidate the member's longer prefixes. |
+
+An operator can now create identities, which took the authority directory before. So a token records its creator's chain and ends with that
+identity's revocation, and credentials that do not renew cannot create one. Identities that have already joined are not revoked with their creator:
+a colleague's departure would otherwise stop the routers that they added.
+
+## Numbers
+
+The guide has four commands and no carried file. In its test, across three network namespaces, the time from the first command to the valid route at the
+neighbour was 0.3, 0.7, 0.9, 1.0 and 1.3 s, at a machine load above 100.
+
+## Wrong guesses
+
+- A token first carried the ledger's position, so that the repository would refuse it after a decommissioning. The repository ignores that
+  position in a log's commits, and the test enrolled the removed router again. The fold now revokes the router's tokens, which also survives a recovery's renumbering.
+- The host kept its key after any answer but a refusal. A CA that was starting answered 503 and then refused the token, and the command advised a
+  repetition that could not succeed. A refusal of the token is now final.
