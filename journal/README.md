@@ -68,6 +68,8 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [control-path-growth](control-path-growth.md) | A packed ledger, a stored mirror, one report stream per follower, and queues under overload | A restarted cache reads a 27th; half the memory with ten years; the leader's targets are missed |
 | [control-path-delays](control-path-delays.md) | Emergencies skip the batching pauses; less work per change | Emergencies in a row: 1.0 s to 0.2-0.4 s each |
 | [external-routers](external-routers.md) | The same state machine, with an explicit confirmation | Other vendors' routers roll without exporting a key |
+| [router-dials-ca](router-dials-ca.md) | The CA is the HTTP/2 client on a connection that the router opens | No inbound management port, with the same protocol and rollover times |
+| [join-tokens](join-tokens.md) | Tokens and their use are in the member's log | Four commands to a signed route, and no private key is copied |
 | [router-enrolment](router-enrolment.md) | An enrolment ends only on evidence of intent | An outdated configuration removes no router |
 
 ## CAs and the ledger
