@@ -3,7 +3,10 @@ package router
 import (
 	"cmp"
 	"net/netip"
+	"runtime"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/node/api"
@@ -81,17 +84,28 @@ func (r *router) switchGeneration(previous, next *loadedConfig, settings map[*pe
 			migrations.Go(migration.Finish)
 		}
 	}
-	for p := range settings {
-		if compareExports := s.comparisons[p]; compareExports != nil {
-			compareExports()
-		}
-		p.policyMutex.Unlock()
-	}
+	s.compareExports()
 	migrations.Wait()
 	for p, peerSettings := range settings {
 		p.enforceSettings(peerSettings)
 	}
 	return err
+}
+
+// compareExports queues the routes whose export has changed, and unlocks the policyMutex of each peer.
+func (s *generationSwitch) compareExports() {
+	var group errgroup.Group
+	group.SetLimit((runtime.GOMAXPROCS(0) + 1) / 2)
+	for p := range s.exports {
+		group.Go(func() error {
+			defer p.policyMutex.Unlock()
+			if compareExports := s.comparisons[p]; compareExports != nil {
+				compareExports()
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // No comparison fails.
 }
 
 func (s *generationSwitch) addImport(receiver *ingress.Receiver, next importSwitch) {

@@ -25,7 +25,8 @@ func (d *defaultRoutes) setExport(previous, current *policy.Export) {
 	d.isEnding, d.isMarked = !current.OriginatesDefault() && (d.isEnding || d.isPending || previous.OriginatesDefault()), false
 	d.isPending = current.OriginatesDefault() && (d.isPending || !previous.OriginatesDefault())
 	for family := bgp.Family(0); family < bgp.FamilyCount && current.OriginatesDefault() && !d.isPending; family++ {
-		d.isPending = !haveEqualResults([2]*policy.Export{previous, current}, [2]policy.Decision{}, new(policy.NewDefaultAttributes()), family)
+		comparison := exportComparison{exports: [2]*policy.Export{previous, current}, attributes: policy.NewDefaultAttributes(), family: family}
+		d.isPending = !comparison.haveEqualResults()
 	}
 }
 

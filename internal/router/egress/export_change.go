@@ -42,7 +42,16 @@ func (s *Sender) SwitchExport(tx *rib.Tx, export *policy.Export) (compareExports
 	s.defaults.setExport(comparison.exports[0], export)
 	limit := tx.GetIndexLimit()
 	s.queue.beginComparison(limit)
-	return func() { s.queueDiffering(limit, comparison.findDiffering) }
+	shared := s.pipeline.shareRuleChange(comparison.exports[0], export)
+	return func() {
+		affected := &rib.Set{}
+		if shared != nil {
+			affected = shared.findAffected()
+		} else {
+			affected.AddBelow(limit)
+		}
+		s.queueDiffering(limit, affected, comparison)
+	}
 }
 
 // SwitchOrigins gives origins to the export policies. The caller holds every prefix in tx, and passes each to queueChanged
@@ -85,12 +94,15 @@ func (p *Pipeline) wakeSenders(tx *rib.Tx) {
 }
 
 // queueDiffering ends the comparison that outputQueue.beginComparison has started for the prefixes below limit.
-func (s *Sender) queueDiffering(limit rib.Index, findDiffering func(*rib.ReadTx, setWord) uint64) {
+// Only those in affected can differ.
+func (s *Sender) queueDiffering(limit rib.Index, affected *rib.Set, comparison *exportComparison) {
 	for start := rib.Index(0); start < limit; start += batchSize {
 		s.changeQueues(func(tx *rib.ReadTx) {
 			for first := start; first < min(start+batchSize, limit); first += 64 {
 				word := setWord{int(first / 64), math.MaxUint64 >> (64 - min(limit-first, 64))}
-				s.queue.finishComparison(word, findDiffering(tx, word)|s.getAlternativeWord(word.index))
+				compared := setWord{word.index, word.mask & affected.GetWord(word.index)}
+				differing := comparison.findDiffering(tx, compared) | compared.mask&s.getAlternativeWord(word.index)
+				s.queue.finishComparison(word, differing|s.external.getWord(word.index))
 			}
 		})
 	}
@@ -111,6 +123,8 @@ type exportComparison struct {
 	decisions          [2]policy.Decision
 	family             bgp.Family
 	isEqual, hasResult bool
+	outgoing           [2]policy.Outgoing
+	encoded            [2][]byte
 }
 
 // findDiffering returns the prefixes of word whose selected routes the two policies export differently.
@@ -147,23 +161,24 @@ func (c *exportComparison) compareRoute(tx *rib.ReadTx, path rib.PathID, state m
 		c.decisions = decisions
 		c.family = prefix.Family
 		c.hasResult = true
-		c.isEqual = haveEqualResults(c.exports, decisions, &c.attributes, prefix.Family)
+		c.isEqual = c.haveEqualResults()
 	}
 	return c.isEqual
 }
 
-// haveEqualResults reports whether two policies both refuse a route, or advertise it with the same attributes.
-func haveEqualResults(exports [2]*policy.Export, decisions [2]policy.Decision, route *policy.Attributes, family bgp.Family) bool {
-	var encoded [2]string
-	var outgoing [2]policy.Outgoing
-	for side, export := range exports {
-		if decisions[side].Reason == policy.ReasonAccepted {
-			result := &outgoing[side]
-			export.Apply(decisions[side], route, family, result)
-			encoded[side] = string(bgp.AppendAttributes(nil, bgp.Encoding{FourByteASN: true, Internal: true}, &result.Attributes, result.NextHop))
-		}
+// haveEqualResults reports whether the two policies both refuse the route, or advertise it with the same attributes.
+func (c *exportComparison) haveEqualResults() bool {
+	wasAccepted, isAccepted := c.decisions[0].Reason == policy.ReasonAccepted, c.decisions[1].Reason == policy.ReasonAccepted
+	if !wasAccepted || !isAccepted {
+		return wasAccepted == isAccepted
 	}
-	left, right := &outgoing[0], &outgoing[1]
-	return encoded[0] == encoded[1] && left.PCount == right.PCount &&
+	for side, export := range c.exports {
+		result := &c.outgoing[side]
+		export.Apply(c.decisions[side], &c.attributes, c.family, result)
+		encoding := bgp.Encoding{FourByteASN: true, Internal: true}
+		c.encoded[side] = bgp.AppendAttributes(c.encoded[side][:0], encoding, &result.Attributes, result.NextHop)
+	}
+	left, right := &c.outgoing[0], &c.outgoing[1]
+	return slices.Equal(c.encoded[0], c.encoded[1]) && left.PCount == right.PCount &&
 		left.NextHop == right.NextHop && left.LinkLocalNextHop == right.LinkLocalNextHop
 }

@@ -70,6 +70,7 @@ type Pipeline struct {
 	log          changeLog
 	recent       recentChanges
 	resigns      resignCache
+	ruleChanges  ruleChanges
 	// advertisedBlocks holds the parts of the Adj-RIB-Out that many senders have in common.
 	advertisedBlocks rib.BlockCache
 	// emergencyASNs lists the networks whose emergency rollover is draining.

@@ -32,9 +32,13 @@ type Outgoing struct {
 
 // Equal reports whether other gives the same result for every route.
 func (e *Export) Equal(other *Export) bool {
+	return e.HasSamePrefixFilters(other) && e.settings.Chain.equal(other.settings.Chain) && e.isEqualExceptFilters(other)
+}
+
+func (e *Export) isEqualExceptFilters(other *Export) bool {
 	left, right := *e, *other
 	left.settings.Filter, left.settings.Chain = right.settings.Filter, right.settings.Chain
-	return e.HasSamePrefixFilters(other) && e.settings.Chain.equal(other.settings.Chain) && reflect.DeepEqual(left, right)
+	return reflect.DeepEqual(left, right)
 }
 
 // HasSamePrefixFilters reports whether other tells the prefixes of a route apart in the same way.
