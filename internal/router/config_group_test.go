@@ -130,3 +130,18 @@ func TestReloadAppliesAnIncludedGroupAndMetricsCountThePeersPrefixes(t *testing.
 		assert.Contains(t, metrics, "pathseal_router_"+expected+"\n")
 	}
 }
+
+func TestRouteServerOfTheManualIsValid(t *testing.T) {
+	page, err := os.ReadFile("../../docs/route-server.md")
+	require.NoError(t, err)
+	_, text, _ := strings.Cut(string(page), "data_directory = \"data\"\n")
+	text, _, _ = strings.Cut(text, "```")
+	loaded, err := loadTestConfig(t, text)
+	require.NoError(t, err)
+	require.Len(t, loaded.Peers, 2)
+	assert.True(t, loaded.Peers[1].RouteServerClient)
+	for _, settings := range []string{"role = 'provider'", "route_server = true"} {
+		_, err = loadTestConfig(t, text+settings)
+		assert.ErrorContains(t, err, "route_server_client requires")
+	}
+}

@@ -301,3 +301,15 @@ func (p *packedPeer) waitForServedRoutes(count int, clientKey, serverKey *testKe
 	}
 	p.verifyRoutes([]*testKey{clientKey, serverKey})
 }
+
+func TestRouteServerPassesAnAuthorisedBlackholeRequestOn(t *testing.T) {
+	h := newRouteServerHarness(t)
+	h.config.Peers[0].AcceptBlackhole, h.config.Peers[0].ImportAllow = true, []string{"10.0.0.0/22"}
+	upstream, signed, legacy := h.startFabric()
+	upstream.announceUnsigned(0, 1, encodeCommunities("blackhole")...)
+	signed.announceUnsigned(1, 2, encodeCommunities("blackhole")...)
+	legacy.waitForRoutes(2, nil)
+	assert.Equal(t, []string{"65535:666", "65535:65281"}, legacy.getRoute(0).communities)
+	assert.Equal(t, "192.0.2.9", legacy.getUpdate(0).NextHop[bgp.IPv4].String())
+	assert.Empty(t, legacy.getRoute(1).communities)
+}

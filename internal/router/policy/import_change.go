@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 
@@ -64,5 +65,6 @@ func (i *Import) isEqualExceptFilters(other *Import) bool {
 	adjusted := *i
 	adjusted.settings.Filter = other.settings.Filter
 	adjusted.settings.Chain = other.settings.Chain
-	return reflect.DeepEqual(adjusted, *other)
+	adjusted.settings.ClientAddresses = other.settings.ClientAddresses // A reload compares them for each client, too often for reflection.
+	return reflect.DeepEqual(adjusted, *other) && maps.EqualFunc(i.settings.ClientAddresses, other.settings.ClientAddresses, slices.Equal)
 }
