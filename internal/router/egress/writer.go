@@ -191,9 +191,9 @@ func (s *Sender) sendBulkBatch() {
 	})
 }
 
-// shareAdvertisedBlocks saves memory where many peers get nearly the same prefixes.
+// shareAdvertisedBlocks saves memory on a route server, whose clients get nearly the same prefixes.
 func (s *Sender) shareAdvertisedBlocks(write *pendingWrite) {
-	if len(s.pipeline.senders) >= minLoggedSenderCount {
+	if s.isClient && len(s.pipeline.senders) >= minLoggedSenderCount {
 		for _, word := range write.words {
 			s.queue.advertised.ShareBlock(word.index, &s.pipeline.advertisedBlocks)
 		}
