@@ -1,7 +1,7 @@
 package ca
 
 import (
-	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,7 +23,8 @@ type StateFile[T any] struct {
 	Path      string
 	alarms    *daemon.Alarms
 	alarmCode string
-	saved     []byte
+	// savedHash is that of the file's content, or zero if that is unknown.
+	savedHash [sha256.Size]byte
 	writer    durable.TimeoutWriter
 }
 
@@ -51,19 +52,20 @@ func (f *StateFile[T]) LoadState() (T, error) {
 	} else if err != nil {
 		return *new(T), fmt.Errorf("%s is corrupt (remove it to recover from the repository): %w", f.Path, err)
 	}
-	f.saved = data
+	f.savedHash = sha256.Sum256(data)
 	return envelope.State, nil
 }
 
 // SaveState writes state if it differs from the file. A failure or a timeout raises the file's alarm.
 func (f *StateFile[T]) SaveState(state T) error {
 	data, err := json.Marshal(StateEnvelope[T]{stateVersion, state})
-	if err == nil && !bytes.Equal(data, f.saved) {
+	hash := sha256.Sum256(data)
+	if err == nil && hash != f.savedHash {
 		err = f.writer.RunWrite(f.Path, func() error { return durable.WriteFile(f.Path, data, 0o600) })
 	}
-	f.saved = data
+	f.savedHash = hash
 	if err != nil {
-		f.saved = nil
+		clear(f.savedHash[:])
 	}
 	SetErrorAlarm(f.alarms, f.alarmCode, daemon.SeverityCritical, err)
 	return err

@@ -141,7 +141,7 @@ func visitChunks(chunks []*chunk, mayMatch func(*chunk) bool, visitEntry func(*E
 
 func (l *entryLog) appendEntry(token *editToken, entry *Entry) {
 	if l.owner != token {
-		*l = entryLog{token, slices.Clip(l.chunks), append(make([]Entry, 0, chunkLength), l.tail...)}
+		*l = entryLog{token, slices.Clip(l.chunks), append(make([]Entry, 0, len(l.tail)+1), l.tail...)}
 	}
 	l.tail = append(l.tail, *entry)
 	if len(l.tail) < chunkLength {

@@ -9,6 +9,9 @@ import (
 // shardCount keeps the copy that one write makes at about 2,100 of ten years' 540,000 keys.
 const shardCount = 256
 
+// maxUnshardedCount is the size up to which a table has one shard. A process may hold the small tables of thousands of members.
+const maxUnshardedCount = 64
+
 var shardSeed = maphash.MakeSeed()
 
 // editToken identifies the State under construction. It may modify what it has copied.
@@ -16,8 +19,9 @@ type editToken struct{ _ byte }
 
 // table is a copy-on-write map. Its zero value is empty.
 type table[K comparable, V any] struct {
-	owner  *editToken
-	shards *[shardCount]shard[K, V]
+	owner *editToken
+	// shards has the length 0, 1 or shardCount.
+	shards []shard[K, V]
 }
 
 type shard[K comparable, V any] struct {
@@ -29,7 +33,11 @@ func (t table[K, V]) getShard(key K) map[K]V {
 	if t.shards == nil {
 		return nil
 	}
-	return t.shards[maphash.Comparable(shardSeed, key)%shardCount].values
+	return t.selectShard(key).values
+}
+
+func (t table[K, V]) selectShard(key K) *shard[K, V] {
+	return &t.shards[maphash.Comparable(shardSeed, key)&uint64(len(t.shards)-1)]
 }
 
 func (t table[K, V]) getValue(key K) V { return t.getShard(key)[key] }
@@ -40,14 +48,18 @@ func (t *table[K, V]) setValue(token *editToken, key K, value V) {
 
 // editShard returns the shard of key, after copying it if token does not own it.
 func (t *table[K, V]) editShard(token *editToken, key K) map[K]V {
-	if t.owner != token {
-		copied := new([shardCount]shard[K, V])
-		if t.shards != nil {
-			*copied = *t.shards
+	if len(t.shards) == 1 && len(t.shards[0].values) >= maxUnshardedCount {
+		values := t.shards[0].values
+		*t = table[K, V]{token, make([]shard[K, V], shardCount)}
+		for otherKey, value := range values {
+			t.setValue(token, otherKey, value)
 		}
+	} else if t.owner != token {
+		copied := make([]shard[K, V], max(len(t.shards), 1))
+		copy(copied, t.shards)
 		*t = table[K, V]{token, copied}
 	}
-	target := &t.shards[maphash.Comparable(shardSeed, key)%shardCount]
+	target := t.selectShard(key)
 	if target.owner != token {
 		values := make(map[K]V, len(target.values)+1)
 		maps.Copy(values, target.values)
@@ -65,8 +77,8 @@ func (t *table[K, V]) deleteValue(token *editToken, key K) {
 // iterateItems yields the keys and values in no defined order.
 func (t table[K, V]) iterateItems() iter.Seq2[K, V] {
 	return func(yield func(K, V) bool) {
-		for index := 0; t.shards != nil && index < shardCount; index++ {
-			for key, value := range t.shards[index].values {
+		for _, current := range t.shards {
+			for key, value := range current.values {
 				if !yield(key, value) {
 					return
 				}

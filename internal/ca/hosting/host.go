@@ -7,6 +7,8 @@ import (
 	"errors"
 	"maps"
 	"net/http"
+	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,6 +29,9 @@ import (
 
 // maxStartingCount bounds the CAs that start at once without a request, so that one with a request finds no long queue.
 const maxStartingCount = 32
+
+// collectionPercent replaces the default of GOGC, with which the process would hold twice its CAs' state. See journal/hosted-cas.md.
+const collectionPercent = 25
 
 type host struct {
 	ca.Hosting
@@ -68,6 +73,9 @@ func Run(ctx context.Context, settings *ca.Config, role ca.Role) error {
 		return err
 	}
 	defer process.Close()
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(collectionPercent)
+	}
 	h := &host{
 		role: role, repository: publication.NewClient(process.Credentials, settings.Repository, settings.Cycle.Duration()),
 		leaseFile:  ca.NewLeaseFile(settings, process.Alarms),

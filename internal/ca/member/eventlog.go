@@ -81,6 +81,9 @@ func (l *eventLog) appendEvents(events []api.KeyEvent) error {
 	if l.unwritten.Len() <= maxHistoryBytes {
 		l.unwritten.Write(l.queued.Next(l.queued.Len()))
 	}
+	if l.queued.Len() == 0 {
+		l.queued = bytes.Buffer{}
+	}
 	if l.unwritten.Len() == 0 {
 		return nil
 	}
@@ -93,6 +96,7 @@ func (l *eventLog) flushLines() error {
 	if err != nil {
 		return errors.Join(err, l.truncatePartialLine())
 	}
+	l.unwritten = bytes.Buffer{}
 	return host.SyncFile(l.file)
 }
 

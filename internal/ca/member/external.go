@@ -102,7 +102,7 @@ func (m *member) enrolKey(router *managedRouter, publicKey *ecdsa.PublicKey, now
 func (m *member) wasCertified(ski model.SKI) bool {
 	_, key := m.findKey(ski)
 	_, isRecorded := m.ledger.GetKey(m.ledger.Member, ski)
-	return key != nil || isRecorded || m.history.HasKey(ski)
+	return key != nil || isRecorded || m.getHistory().HasKey(ski)
 }
 
 // listForeignRevokedKeys returns the enrolled, unpublished keys that the federation has revoked at another member.

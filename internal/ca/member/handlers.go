@@ -176,7 +176,7 @@ func (m *member) handleRolloverRequest(request *http.Request, input api.Rollover
 
 // queueRollover returns the ID of the rollover that input has started, now or before.
 func (m *member) queueRollover(input api.RolloverRequest, actor string, now time.Time) (string, error) {
-	existing := m.findRollover(input.ID)
+	existing := m.searchRollovers(input.ID, !input.Emergency)
 	if existing != nil && existing.Router != input.Router {
 		return "", httpapi.Errorf(http.StatusConflict, "id %q belongs to a rollover of router %q", input.ID, existing.Router)
 	} else if existing != nil {
@@ -212,7 +212,7 @@ func (m *member) lacksRolloverSince(router *managedRouter, routerName string, po
 	}
 	return slices.ContainsFunc(m.ledger.GetRouter(m.ledger.Member, routerName).ListActivationsAfter(position), func(ski model.SKI) bool {
 		hasNewSKI := func(r *rollover.Rollover) bool { return r.NewSKI == ski }
-		return !slices.ContainsFunc(router.machine.Rollovers, hasNewSKI) && !m.history.HasRolloverTo(ski)
+		return !slices.ContainsFunc(router.machine.Rollovers, hasNewSKI) && !m.getHistory().HasRolloverTo(ski)
 	})
 }
 

@@ -50,7 +50,7 @@ func (m *member) importHistory(ctx context.Context) error {
 
 func (m *member) appendHistory(ctx context.Context) error {
 	m.mutex.Lock()
-	emergencySKIs := m.history.ListEmergencyKeys()
+	emergencySKIs := m.getHistory().ListEmergencyKeys()
 	freeze := m.releasedFreeze
 	basis := m.view.Position
 	m.mutex.Unlock()

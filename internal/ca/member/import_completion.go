@@ -14,7 +14,7 @@ import (
 // completeImport appends the result of listOmittedEntries. isComplete is false if the call must be repeated.
 func (m *member) completeImport(ctx context.Context) (isComplete bool, err error) {
 	m.mutex.Lock()
-	recorded, emergencySKIs := m.ledger, m.history.ListEmergencyKeys()
+	recorded, emergencySKIs := m.ledger, m.getHistory().ListEmergencyKeys()
 	m.mutex.Unlock()
 	omitted := listOmittedEntries(recorded, m.buildHistory(), emergencySKIs)
 	entries := excludeRetiringRouters(recorded, omitted, m.Repository.EstimateTime().Add(-2*m.Settings.Cycle.Duration()))

@@ -69,7 +69,8 @@ type member struct {
 	state          memberlog.State
 	releasedFreeze releasedFreeze
 	// roas is the last argument of SetROAs, or nil.
-	roas    *memberlog.ROAs
+	roas *memberlog.ROAs
+	// history may be nil at a hosted CA; see getHistory.
 	history *history.Index
 	routers map[string]*managedRouter
 	// record is the latest member record. recordCount counts the records that this process has built,
@@ -173,7 +174,9 @@ func newMember(shared *ca.Node, loaded *ca.LoadedConfig) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
-	m.history = m.events.buildIndex()
+	if !m.IsHosted() {
+		m.history = m.events.buildIndex()
+	}
 	m.saver = &saver{
 		file:   ca.NewStateFile[json.RawMessage](loaded.Config, routersFileName, alarms, alarmRouterStateNotSaved),
 		events: m.events, alarms: alarms,
@@ -241,6 +244,7 @@ func (m *member) runEventLoop(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
+			m.releaseHistory()
 		case input := <-m.inputs:
 			batch = append(batch, input)
 		}
@@ -373,9 +377,29 @@ func (r *managedRouter) isObsolete(now time.Time) bool {
 		!slices.ContainsFunc(r.machine.Keys, func(key *rollover.Key) bool { return now.Sub(key.AcknowledgedAt) < removedRouterRetention })
 }
 
+// getHistory requires the mutex. A hosted CA builds the index from the event log on first use, and again after releaseHistory.
+func (m *member) getHistory() *history.Index {
+	if m.history == nil {
+		m.saver.waitForSaves()
+		m.history = m.events.buildIndex()
+	}
+	return m.history
+}
+
+// releaseHistory frees the index of an idle hosted CA, which would otherwise grow for years.
+func (m *member) releaseHistory() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.IsHosted() {
+		m.history = nil
+	}
+}
+
 func (m *member) logEvents(events []api.KeyEvent) {
 	for _, event := range events {
-		m.history.AddEvent(event)
+		if m.history != nil {
+			m.history.AddEvent(event)
+		}
 		m.eventCounter.WithLabelValues(event.Type).Inc()
 		m.Daemon.Logger.Info("key event", "type", event.Type, "router", event.Router, "ski", event.SKI, "actor", event.Actor, "emergency",
 			event.Emergency)

@@ -91,7 +91,7 @@ func encodeRecord(state memberState) ([]byte, error) {
 	defer gzipWriters.Put(writer)
 	writer.Reset(&content)
 	err := errors.Join(json.NewEncoder(writer).Encode(ca.StateEnvelope[memberState]{Version: recordVersion, State: state}), writer.Close())
-	return content.Bytes(), err
+	return bytes.Clone(content.Bytes()), err
 }
 
 // decodeRecord returns the zero memberState for empty content and with an error.

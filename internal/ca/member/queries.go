@@ -35,15 +35,20 @@ func (m *member) waitForRollover(
 	return found, nil
 }
 
-func (m *member) findRollover(id string) *api.Rollover {
+func (m *member) findRollover(id string) *api.Rollover { return m.searchRollovers(id, true) }
+
+// searchRollovers skips the event log if that needs a read of the disk and mayReadDisk is false. The ledger still has each emergency.
+func (m *member) searchRollovers(id string, mayReadDisk bool) *api.Rollover {
 	now := time.Now()
 	for _, router := range m.routers {
 		if found := router.machine.GetRollover(id, now); found != nil {
 			return m.explainWait(found)
 		}
 	}
-	if found := m.history.FindFinishedRollover(id); found != nil {
-		return found
+	if mayReadDisk || m.history != nil {
+		if found := m.getHistory().FindFinishedRollover(id); found != nil {
+			return found
+		}
 	}
 	return m.findRecordedEmergency(id)
 }
@@ -119,7 +124,7 @@ func (m *member) findRouter(name string) (*managedRouter, error) {
 func (m *member) buildHistory() api.KeyHistory {
 	m.mutex.Lock()
 	now := time.Now()
-	index := m.history.Clone()
+	index := m.getHistory().Clone()
 	keys := m.listKeys()
 	settings := m.loaded
 	isCurrent := m.recovered

@@ -54,10 +54,14 @@ type routerClient struct {
 	status *api.SigningKeyStatus
 }
 
+// routerBufferBytes holds a poll's headers. A hosting process has thousands of these connections.
+const routerBufferBytes = 512
+
 func newRouterClient(n *ca.Node, connections *reverse.Registry, settings ca.RouterConfig) *routerClient {
 	expected := identity.Identity{ASN: n.Settings.ASN, Role: identity.RoleRouter, Name: settings.Name}
 	client := httpapi.NewClient(n.Daemon.Credentials, func(server identity.Identity) bool { return server == expected })
 	client.GetTime = n.Repository.EstimateTime
+	client.GetTransport().ReadBufferSize, client.GetTransport().WriteBufferSize = routerBufferBytes, routerBufferBytes
 	dialled := &httpapi.Client{
 		HTTP:    &http.Client{Transport: connections.NewTransport(settings.Name), CheckRedirect: client.HTTP.CheckRedirect},
 		GetTime: client.GetTime,

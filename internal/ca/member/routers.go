@@ -26,6 +26,9 @@ func (m *member) reconcileMachines(now time.Time) {
 		SilenceTimeout:   m.loaded.SilenceTimeout.Duration(), Frozen: m.isFrozen(), Decommissioned: true,
 		HistoryLimit: min(max(historyBudget/max(len(m.routers), 1), minHistoryLimit), maxHistoryLimit),
 	}
+	if m.IsHosted() {
+		common.HistoryLimit = minHistoryLimit
+	}
 	for _, router := range m.routers {
 		router.machine.Policy = common
 		router.settings = ca.RouterConfig{}

@@ -51,12 +51,14 @@ func (s *saver) runSave(previous, current *save) {
 	s.mutex.Lock()
 	s.isQueued = false
 	s.mutex.Unlock()
+	state, events := current.state, current.events
+	current.state, current.events = nil, nil // s.last outlives the write.
 	var logging sync.WaitGroup
 	defer logging.Wait()
 	logging.Go(func() {
-		ca.SetErrorAlarm(s.alarms, alarmEventLogFailed, daemon.SeverityWarning, s.events.appendEvents(current.events))
+		ca.SetErrorAlarm(s.alarms, alarmEventLogFailed, daemon.SeverityWarning, s.events.appendEvents(events))
 	})
-	current.err = s.file.SaveState(current.state)
+	current.err = s.file.SaveState(state)
 }
 
 // waitForSaves returns once every save has ended, which durable.WriteTimeout bounds.
