@@ -42,6 +42,10 @@ func TestHostedTokenIsSingleUseAcrossATakeoverAndALostRepository(t *testing.T) {
 	var tokens []api.JoinToken
 	labtest.RunJSON(t, &tokens, "token", "list", "--credentials", filepath.Join(directory, "cia"))
 	require.Len(t, tokens, 3)
+	var inherited api.JoinToken
+	labtest.RunJSON(t, &inherited, "token", "create", "operator", "heir", "--credentials", filepath.Join(directory, "bo"))
+	labtest.RunJSON(t, nil, "tls", "revoke", "operator", "bo", "--credentials", filepath.Join(directory, "cia"))
+	lab.requireRefusal(1, "revoked with the credentials of its creator", buildJoinCommand(inherited.Token, "refused"))
 	lab.requireRefusal(2, "a hosted CA takes no router's address",
 		[]string{"ca", "enrol-router", "r9", "127.0.0.1:1", "--credentials", filepath.Join(directory, "cia")})
 }
