@@ -3,6 +3,7 @@ package repo
 import (
 	"context"
 	"errors"
+	"net/http"
 
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -65,7 +66,7 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 }
 
 func (r *replica) registerRoutes(mux *httpapi.Mux) {
-	mux.IsShared = true
+	mux.IsShared, mux.GetShedTerm = true, r.getShedTerm
 	mux.MarkQueries(api.PathLedgerEntries, api.PathLedgerSummary, api.PathLogRead, api.PathOrderProgress, api.PathArchiveIndex,
 		api.PathMemberWatch, revocation.PathBatch)
 	mux.MarkRoutine(append([]string{pathMessages, pathReportStream, api.PathLease, api.PathTLSRenewal}, report.Paths...)...)
@@ -79,4 +80,17 @@ func (r *replica) registerRoutes(mux *httpapi.Mux) {
 	for _, path := range report.Paths {
 		mux.Handle("POST "+path, httpapi.AllowAnyNetwork(), errorHandler(r.serveReport))
 	}
+}
+
+// minShedPublisherCount is the size of a federation whose leader is busy enough with reports to leave the members' caches to
+// the followers. In a smaller one, the nearest replica matters more.
+const minShedPublisherCount = 256
+
+func (r *replica) getShedTerm(request *http.Request) uint64 {
+	if view := r.view.Load(); view.leaderID == r.id && len(view.state.Publishers) >= minShedPublisherCount {
+		if caller := httpapi.GetCaller(request); caller.Role == identity.RoleCache && !caller.IsFederation() {
+			return view.status.Term
+		}
+	}
+	return 0
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/node/httpapi"
 )
 
 // progressBytes is how much of a response must arrive within one hedge delay to count as progress.
@@ -33,6 +34,8 @@ type Group struct {
 	hedgeDelay     time.Duration
 	timeout        time.Duration
 	preferredIndex atomic.Int64
+	// shedTerm is that of the last leader which the group has left on request. It stays if it has had to return.
+	shedTerm atomic.Uint64
 	// lastLatency and previousLatency are the durations of the last two successful attempts at short requests.
 	lastLatency, previousLatency atomic.Int64
 }
@@ -136,6 +139,7 @@ type outcome[Result any] struct {
 	err          error
 	latency      time.Duration
 	wasCancelled bool
+	shedTerm     uint64
 }
 
 // Call returns the first successful result of send. It adds an attempt on the next replica
@@ -171,9 +175,10 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 		attempts.Go(func() {
 			defer cancelAttempt()
 			startedAt := time.Now()
-			result, err := send(attemptContext, attempt)
+			var shedTerm atomic.Uint64
+			result, err := send(httpapi.WithShedObserver(attemptContext, shedTerm.Store), attempt)
 			attempt.transfer.blockCount.Store(0)
-			outcomes <- outcome[Result]{index, result, err, time.Since(startedAt), attemptContext.Err() != nil}
+			outcomes <- outcome[Result]{index, result, err, time.Since(startedAt), attemptContext.Err() != nil, shedTerm.Load()}
 		})
 		return true
 	}
@@ -188,6 +193,9 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 		case finished := <-outcomes:
 			if finished.err == nil {
 				group.preferredIndex.Store(int64(finished.index))
+				if finished.shedTerm != 0 && group.shedTerm.Swap(finished.shedTerm) != finished.shedTerm {
+					group.PreferNextReplica()
+				}
 				if isShortRequest {
 					group.recordLatency(finished.latency)
 				}

@@ -88,6 +88,7 @@ func (t *renewingTransport) RoundTrip(request *http.Request) (*http.Response, er
 		_ = response.Body.Close()
 		return nil, err
 	}
+	observeShedTerm(ctx, response)
 	response.Body = checkedBody{response.Body, checkServer}
 	return response, nil
 }

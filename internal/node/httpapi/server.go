@@ -37,6 +37,8 @@ type Mux struct {
 	GetTime func() time.Time
 	// OnCATime is optional. It receives the Date header of each authorized request by a CA.
 	OnCATime func(time.Time)
+	// GetShedTerm is optional. Unless its result is 0, a client that knows other servers moves to one, once for each value.
+	GetShedTerm func(*http.Request) uint64
 	// WriteLogger is optional. It gets one line for each write, accepted or refused.
 	WriteLogger *slog.Logger
 
@@ -117,6 +119,7 @@ func (m *Mux) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		m.credentials.IsReplacedSince(acceptedAt) {
 		writer.Header().Set("Connection", "close")
 	}
+	m.setShedTerm(writer, request)
 	m.serveAndLog(writer, request, &m.routes)
 }
 
