@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
@@ -20,12 +19,10 @@ type editor struct {
 	keyPacker packer
 	// pendingRetirements are not in State.retired yet; see mergeRetirements.
 	pendingRetirements []retirement
-	// editedActivations holds the routers whose activations the editor has copied.
-	editedActivations map[memberName]bool
 }
 
 func (s *State) newEditor() *editor {
-	return &editor{State: *s, token: new(editToken), editedActivations: map[memberName]bool{}}
+	return &editor{State: *s, token: new(editToken)}
 }
 
 // finishState returns the edited state.
@@ -122,7 +119,7 @@ func (e *editor) applyKeyEntry(entry *Entry) {
 	case KindKeyActivated:
 		key.ActivatedAt = entry.GetEventTime()
 		key.ActivationEstimated = entry.Estimated
-		e.updateRouter(key.Member, key.Router, func(router *Router) { e.insertActivation(router, &key) })
+		e.insertActivation(e.editRouter(key.Member, key.Router), &key)
 	case KindKeyResumed:
 		key.ResumedAt = entry.GetEventTime()
 	case KindKeyRevoked:
@@ -141,7 +138,10 @@ func (e *editor) applyKeyEntry(entry *Entry) {
 
 // insertActivation links key to the router's previous and next key. Imported activations arrive out of order.
 func (e *editor) insertActivation(router *Router, key *Key) {
-	index := sort.Search(len(router.activations), func(index int) bool { return router.activations[index].at.After(key.ActivatedAt) })
+	index := len(router.activations)
+	for index > 0 && router.activations[index-1].at.After(key.ActivatedAt) {
+		index--
+	}
 	if index > 0 {
 		previous, _ := e.GetKey(key.Member, router.activations[index-1].ski)
 		previous.ReplacedAt, previous.ReplacementEstimated = key.ActivatedAt, key.ActivationEstimated
@@ -152,9 +152,6 @@ func (e *editor) insertActivation(router *Router, key *Key) {
 		key.ReplacedAt, key.ReplacementEstimated = router.activations[index].at, next.ActivationEstimated
 	} else {
 		router.ActiveSKI = key.SKI
-	}
-	if name := (memberName{router.Member, router.Name}); !e.editedActivations[name] {
-		e.editedActivations[name], router.activations = true, slices.Clip(router.activations)
 	}
 	router.activations = slices.Insert(router.activations, index, activation{key.SKI, key.ActivatedAt, e.position})
 }
@@ -225,28 +222,29 @@ func (e *editor) applyEmergencyEntry(entry *Entry) {
 	e.emergencies.setValue(e.token, memberName{entry.Member, entry.ID}, emergency)
 }
 
-func (e *editor) updateRouter(member uint32, name string, update func(*Router)) {
-	router := e.GetRouter(member, name)
-	update(&router)
-	e.routers.setValue(e.token, memberName{member, name}, router)
+// editRouter returns the editor's own copy of a router.
+func (e *editor) editRouter(member uint32, name string) *Router {
+	router, isCopied := editValue(&e.routers, e.token, memberName{member, name})
+	if isCopied {
+		router.Member, router.Name, router.activations = member, name, slices.Clip(router.activations)
+	}
+	return router
 }
 
 func (e *editor) applyRouterEntry(entry *Entry) {
 	if entry.Kind == KindQuarantined {
 		e.markCompromised(entry.Member, entry.Router, entry)
 	}
-	e.updateRouter(entry.Member, entry.Router, func(router *Router) {
-		switch entry.Kind {
-		case KindQuarantined:
-			router.Quarantine = newDecision(entry)
-		case KindQuarantineLifted:
-			router.Quarantine = Decision{}
-		case KindDecommissioned:
-			router.Decommission = newDecision(entry)
-		case KindRecommissioned:
-			router.Decommission = Decision{}
-		}
-	})
+	switch router := e.editRouter(entry.Member, entry.Router); entry.Kind {
+	case KindQuarantined:
+		router.Quarantine = newDecision(entry)
+	case KindQuarantineLifted:
+		router.Quarantine = Decision{}
+	case KindDecommissioned:
+		router.Decommission = newDecision(entry)
+	case KindRecommissioned:
+		router.Decommission = Decision{}
+	}
 }
 
 func (e *editor) applyMemberEntry(member *Member, entry *Entry) {

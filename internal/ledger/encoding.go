@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"unsafe"
 )
 
 // GobEncode implements gob.GobEncoder. It stores only the entries and the position, from which GobDecode derives the rest.
@@ -67,10 +68,10 @@ func (s *State) AppendPacked(data []byte) []byte {
 	return data
 }
 
-// ParsePacked returns the state that AppendPacked has encoded.
+// ParsePacked returns the state that AppendPacked has encoded. It shares the memory of data, which must never change.
 func ParsePacked(data []byte) (*State, error) {
 	edited := new(State).newEditor()
-	position, log, err := parsePackedLog(string(data))
+	position, log, err := parsePackedLog(unsafe.String(unsafe.SliceData(data), len(data)))
 	if err != nil {
 		return nil, err
 	}

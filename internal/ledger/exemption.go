@@ -8,11 +8,9 @@ const MaxExemption = 90 * 24 * time.Hour
 // applyExemption ignores an entry that a recovery has restored after a later one.
 func (e *editor) applyExemption(entry *Entry) {
 	e.exemptionPosition = entry.Position
-	e.updateRouter(entry.Member, entry.Router, func(router *Router) {
-		if !entry.Imported || !entry.GetEventTime().Before(router.Exemption.At) {
-			router.Exemption, router.ExemptUntil = newDecision(entry), entry.ExpiresAt
-		}
-	})
+	if router := e.editRouter(entry.Member, entry.Router); !entry.Imported || !entry.GetEventTime().Before(router.Exemption.At) {
+		router.Exemption, router.ExemptUntil = newDecision(entry), entry.ExpiresAt
+	}
 }
 
 // GetExemptionPosition returns a value that changes with the exemptions.

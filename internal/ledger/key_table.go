@@ -19,6 +19,9 @@ type keyTable struct {
 	archivedUntil time.Time
 }
 
+// isArchivable reports whether k is archived unless it has a second holder.
+func (k *Key) isArchivable() bool { return k.Cause == CauseScheduled && !k.WithdrawnAt.IsZero() }
+
 func unpackKey(ski model.SKI, packed string) (key Key) {
 	source := newUnpacker(packed)
 	source.openRecord()
@@ -41,12 +44,15 @@ func (t *keyTable) listHolders(ski model.SKI) []Key {
 func (e *editor) storeKey(key Key) {
 	keys, ski := &e.keys, key.SKI
 	holders := keys.listHolders(ski)
+	wasArchived := len(holders) == 1 && holders[0].isArchivable()
 	index := slices.IndexFunc(holders, func(holder Key) bool { return holder.Member == key.Member })
+	if index < 0 || key.estimateExpiry().After(holders[index].estimateExpiry()) {
+		e.prependMemberKey(&key)
+	}
 	if index < 0 {
 		index = len(holders)
-		e.memberKeys.setValue(e.token, key.Member, &keyNode{ski, e.memberKeys.getValue(key.Member)})
 	}
-	if index == 0 && len(holders) <= 1 && key.Cause == CauseScheduled && !key.WithdrawnAt.IsZero() {
+	if index == 0 && len(holders) <= 1 && key.isArchivable() {
 		e.keyPacker.addRecord(func(codec *recordCodec) { codec.codeKey(&key) })
 		keys.archived.setValue(e.token, ski, e.keyPacker.takeString())
 		keys.unarchived.deleteValue(e.token, ski)
@@ -57,7 +63,9 @@ func (e *editor) storeKey(key Key) {
 	copy(next, holders)
 	next[index] = key
 	keys.unarchived.setValue(e.token, ski, next)
-	keys.archived.deleteValue(e.token, ski)
+	if wasArchived {
+		keys.archived.deleteValue(e.token, ski)
+	}
 }
 
 // visitKeys calls visitKey for each key, in no defined order. The pointer is valid during the call.

@@ -192,10 +192,9 @@ func (e *editor) dropRetiredKeys(entry *Entry, isStolen func(retirement) bool) {
 // markCompromised records that a router's keys, the retired ones too, may be stolen. A key whose router has no name may be this router's.
 func (e *editor) markCompromised(member uint32, name string, entry *Entry) {
 	if name != "" {
-		e.updateRouter(member, name, func(router *Router) {
-			router.compromise = newDecision(entry)
-			router.latestCompromiseAt = clock.SelectLater(router.latestCompromiseAt, router.compromise.At)
-		})
+		router := e.editRouter(member, name)
+		router.compromise = newDecision(entry)
+		router.latestCompromiseAt = clock.SelectLater(router.latestCompromiseAt, router.compromise.At)
 	}
 	e.dropRetiredKeys(entry, func(retired retirement) bool {
 		return retired.router.member == member && (name == "" || retired.router.name == "" || retired.router.name == name)

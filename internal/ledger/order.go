@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -111,7 +112,7 @@ func (s *State) ListOrderedKeys(order *Order, member uint32) (keys []Key) {
 	if !order.IncludesMember(member) {
 		return nil
 	}
-	for key := range s.iterateMemberKeys(member) {
+	for key := range s.iterateMemberKeys(member, order.Request.At) {
 		wasValid := key.IsPublished()
 		if key.IsRevoked() {
 			wasValid = !clock.SelectLater(key.Revocation.At, key.WithdrawnAt).Before(order.Request.At) && !key.PublishedAt.IsZero() &&
@@ -121,7 +122,7 @@ func (s *State) ListOrderedKeys(order *Order, member uint32) (keys []Key) {
 			keys = append(keys, key)
 		}
 	}
-	slices.Reverse(keys)
+	slices.SortFunc(keys, func(left, right Key) int { return cmp.Compare(left.Position, right.Position) })
 	return keys
 }
 

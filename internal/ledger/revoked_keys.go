@@ -21,21 +21,53 @@ type RevokedKey struct {
 // exposure holds the positions of a member's last entries which say that some router's keys, and that any router's, may be stolen.
 type exposure struct{ someRouter, anyRouter uint64 }
 
-// VisitRevokedKeys calls visitKey for the revoked keys whose description the entries after position may have changed.
-// A key is omitted while another member has an unrevoked certificate for it under the same ASN.
+// obsolescenceMargin exceeds the difference between any two clocks that accept the same certificates.
+const obsolescenceMargin = 7 * 24 * time.Hour
+
+// GetExpiryCutoff returns a time that has passed on every node, and that depends only on the entries.
+func (s *State) GetExpiryCutoff() time.Time {
+	if s.CountEntries() == 0 {
+		return time.Time{}
+	}
+	return s.log.getEntry(s.CountEntries() - 1).Time.Add(-obsolescenceMargin)
+}
+
+// IsObsolete reports whether k ended on schedule, and has expired by cutoff. No view needs its revocation.
+func (k *Key) IsObsolete(cutoff time.Time) bool {
+	return k.isArchivable() && !k.estimateExpiry().After(cutoff)
+}
+
+// VisitRevokedKeys calls visitKey for the revoked keys whose description the entries after position may have changed. It may omit
+// obsolete and expired ones that those entries do not name, and omits a key while another member has an unrevoked certificate for it
+// under the same ASN.
 func (s *State) VisitRevokedKeys(position uint64, visitKey func(RevokedKey)) {
+	cutoff, isComplete := s.GetExpiryCutoff(), position == 0
+	var keys []Key
+	if isComplete {
+		position = s.position
+		s.keys.visitKeys(true, func(key *Key) {
+			if key.IsRevoked() && !key.IsObsolete(cutoff) {
+				keys = append(keys, *key)
+				if key.Cause == CauseScheduled { // Only later entries expose it.
+					position = min(position, key.Revocation.Position)
+				}
+			}
+		})
+	}
 	changedSKIs, exposures := s.listKeyChanges(position)
 	addKey := func(key *Key) {
 		if key.IsRevoked() && s.MayRevokeInViews(key) {
 			visitKey(s.describeRevokedKey(key, exposures[key.Member]))
 		}
 	}
-	if position == 0 {
-		s.keys.visitKeys(true, addKey)
+	if isComplete {
+		for index := range keys {
+			addKey(&keys[index])
+		}
 		return
 	}
 	for member := range exposures {
-		for key := range s.iterateMemberKeys(member) {
+		for key := range s.iterateMemberKeys(member, cutoff) {
 			if !changedSKIs[key.SKI] {
 				addKey(&key)
 			}
@@ -48,7 +80,6 @@ func (s *State) VisitRevokedKeys(position uint64, visitKey func(RevokedKey)) {
 	}
 }
 
-// listKeyChanges returns no SKIs for position 0, after which all have changed.
 func (s *State) listKeyChanges(position uint64) (changedSKIs map[model.SKI]bool, exposures map[uint32]exposure) {
 	changedSKIs, exposures = map[model.SKI]bool{}, map[uint32]exposure{}
 	addExposure := func(entry *Entry, member uint32, router string) {
@@ -59,17 +90,12 @@ func (s *State) listKeyChanges(position uint64) (changedSKIs map[model.SKI]bool,
 		}
 		exposures[member] = exposed
 	}
-	addChange := func(entry *Entry) {
-		if position > 0 {
-			changedSKIs[entry.SKI] = true
-		}
-	}
 	for entry := range s.log.iterateEntries(Query{After: position}) {
 		switch entry.Kind {
 		case KindKeyPublished, KindKeyWithdrawn, KindKeyCertified:
-			addChange(entry)
+			changedSKIs[entry.SKI] = true
 		case KindKeyRevoked, KindKeyRevokedByFederation:
-			addChange(entry)
+			changedSKIs[entry.SKI] = true
 			if entry.Kind == KindKeyRevoked && entry.Cause != CauseEmergency {
 				continue
 			}

@@ -79,3 +79,23 @@ func listRevokedKeys(state *State, position uint64) (keys []RevokedKey) {
 	state.VisitRevokedKeys(position, func(key RevokedKey) { keys = append(keys, key) })
 	return keys
 }
+
+func TestEmergencyVisitsTheRetiredKeysThatHaveNotExpired(t *testing.T) {
+	now, state := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), new(State)
+	for id, expiryDay := range []int{-400, 10, -300, -1, -200} {
+		entry := Entry{Time: now.AddDate(-2, 0, 0), Member: 1, ASN: 1, Router: "r", SKI: model.SKI{byte(id + 1)}, Cause: CauseScheduled}
+		for _, entry.Kind = range []Kind{KindKeyPublished, KindKeyRevoked, KindKeyWithdrawn} {
+			entry.ExpiresAt = now.AddDate(0, 0, expiryDay)
+			state = state.ApplyEntries(entry)
+		}
+	}
+	position := state.GetPosition()
+	state = state.ApplyEntries(Entry{Time: now, Kind: KindEmergencyRequested, Member: 1, Router: "r", ID: "e"})
+	for _, start := range []uint64{0, position} {
+		causesByID := map[byte]Cause{}
+		for _, key := range listRevokedKeys(state, start) {
+			causesByID[key.SKI[0]] = key.ViewCause
+		}
+		require.Equal(t, map[byte]Cause{2: CauseEmergency, 4: CauseEmergency}, causesByID, "after position %d", start)
+	}
+}

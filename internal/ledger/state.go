@@ -19,7 +19,7 @@ type State struct {
 	log         entryLog
 	keys        keyTable
 	memberKeys  table[uint32, *keyNode]
-	routers     table[memberName, Router]
+	routers     table[memberName, *ownedValue[Router]]
 	emergencies table[memberName, Emergency]
 	members     table[uint32, Member]
 	// requests holds the position of each entry with an ID.
@@ -111,17 +111,24 @@ func (s *State) IsKeyRevoked(member uint32, ski model.SKI) bool {
 
 // GetRouter returns the state of a router, which is empty if no entry names it.
 func (s *State) GetRouter(member uint32, name string) Router {
-	router := s.routers.getValue(memberName{member, name})
-	router.Member, router.Name = member, name
-	return router
+	if stored := s.routers.getValue(memberName{member, name}); stored != nil {
+		return stored.value
+	}
+	return Router{Member: member, Name: name}
 }
 
 // ListRouters returns the routers of member, or of every member for 0, sorted by member and name.
 func (s *State) ListRouters(member uint32) []Router {
-	return selectSorted(s.routers, func(router Router) bool { return member == 0 || router.Member == member },
-		func(left, right Router) int {
-			return cmp.Or(cmp.Compare(left.Member, right.Member), cmp.Compare(left.Name, right.Name))
-		})
+	routers := []Router{}
+	for name, stored := range s.routers.iterateItems() {
+		if member == 0 || name.member == member {
+			routers = append(routers, stored.value)
+		}
+	}
+	slices.SortFunc(routers, func(left, right Router) int {
+		return cmp.Or(cmp.Compare(left.Member, right.Member), cmp.Compare(left.Name, right.Name))
+	})
+	return routers
 }
 
 // GetEmergency returns the emergency that member requested under id.

@@ -86,3 +86,23 @@ func (t table[K, V]) iterateItems() iter.Seq2[K, V] {
 		}
 	}
 }
+
+// ownedValue is a large value of a table, which its owner changes in place.
+type ownedValue[V any] struct {
+	owner *editToken
+	value V
+}
+
+// editValue returns the value of key, after copying or adding it if token does not own it.
+func editValue[K comparable, V any](t *table[K, *ownedValue[V]], token *editToken, key K) (value *V, isCopied bool) {
+	stored := t.getValue(key)
+	if stored != nil && stored.owner == token {
+		return &stored.value, false
+	}
+	copied := &ownedValue[V]{owner: token}
+	if stored != nil {
+		copied.value = stored.value
+	}
+	t.setValue(token, key, copied)
+	return &copied.value, true
+}

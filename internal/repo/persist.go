@@ -19,6 +19,7 @@ const (
 type logStore interface {
 	SaveWrite(write *consensus.Write) error
 	WriteSnapshot(data []byte) (name string, err error)
+	ResolveSnapshot(data []byte) ([]byte, error)
 	SaveSuperseded(data []byte) error
 	ReadSuperseded() ([]byte, error)
 	RemoveSuperseded(data []byte) error

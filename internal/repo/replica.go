@@ -63,6 +63,8 @@ type replica struct {
 	lastConfirmation atomic.Pointer[confirmation]
 	reportStream     reportStream
 	isDiskFailing    atomic.Bool
+	// isSnapshotUnreadable makes the next entry start a compaction.
+	isSnapshotUnreadable atomic.Bool
 	// isUpgradeLost means that a client has data of a later format version than the repository has.
 	isUpgradeLost atomic.Bool
 	// servedNanoseconds is how long the replica has had a leader in the current epoch.
@@ -284,23 +286,27 @@ func computeRetainedCount(previous, current consensus.LogPosition) uint64 {
 func (r *replica) startCompaction(ctx context.Context) {
 	position := r.node.GetApplied()
 	content := r.state
-	if r.isCompacting || position.Index < r.compactedPosition.Index+compactionEntryCount && r.uncompactedLogBytes < compactionBytes {
+	isDue := position.Index >= r.compactedPosition.Index+compactionEntryCount || r.uncompactedLogBytes >= compactionBytes ||
+		position.Index > r.compactedPosition.Index && r.isSnapshotUnreadable.Load()
+	if r.isCompacting || !isDue {
 		return
 	}
+	r.isSnapshotUnreadable.Store(false)
 	retainedCount := computeRetainedCount(r.compactedPosition, position)
 	r.isCompacting = true
 	r.compactedPosition = position
 	r.uncompactedLogBytes = 0
 	r.compactions.Go(func() {
 		data, err := encodeState(content)
+		var name string
 		if err == nil {
-			_, err = r.storage.WriteSnapshot(data)
+			name, err = r.storage.WriteSnapshot(data)
 		}
 		r.process.Alarms.Set(err != nil, alarmCompactionFailed, daemon.SeverityWarning, fmt.Sprint(err))
 		_ = r.submitEvent(ctx, func() { // It fails only at shutdown.
 			r.isCompacting = false
 			if err == nil {
-				r.node.CompactLog(position, data, retainedCount)
+				r.node.CompactLog(position, []byte(name), retainedCount) // The data would double the ledger's memory.
 			}
 		})
 	})

@@ -30,6 +30,11 @@ func concernsOneNetwork(err error) bool {
 
 // saveSuperseded keeps the content of disk, which a later epoch is about to replace, for runRestoration.
 func (r *replica) saveSuperseded(disk *consensus.DiskState) error {
+	snapshot, err := r.storage.ResolveSnapshot(disk.Snapshot.Data)
+	if err != nil {
+		return err
+	}
+	disk.Snapshot.Data = snapshot
 	content, err := replayLog(*disk)
 	if err != nil {
 		return err

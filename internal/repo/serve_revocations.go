@@ -20,7 +20,7 @@ const alarmRevocationsUnsaved = "repo_revocations_unsaved"
 
 // openRevocations gives r its revocation records. disk is the replica's at its start.
 func (r *replica) openRevocations(directory string, disk consensus.DiskState) error {
-	store, err := revocations.OpenStore(directory, r.process.Logger)
+	store, err := revocations.OpenStore(directory, &r.state.Ledger, r.process.Logger)
 	if err != nil {
 		return err
 	}

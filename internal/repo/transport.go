@@ -165,11 +165,27 @@ type messageBatch struct {
 	number uint64
 }
 
+// loadSnapshot replaces the name of the snapshot's file in message, if it has that, with the content.
+func (t *transport) loadSnapshot(message *consensus.Message) (err error) {
+	snapshot := *message.Raft.Snapshot
+	if snapshot.Data, err = t.replica.storage.ResolveSnapshot(snapshot.Data); err != nil {
+		t.replica.isSnapshotUnreadable.Store(true)
+	}
+	message.Raft.Snapshot = &snapshot
+	return err
+}
+
 // collectBatch encodes message and its queued successors.
-func collectBatch(message *consensus.Message, queue chan *consensus.Message) (batch messageBatch, err error) {
+func collectBatch(
+	message *consensus.Message, queue chan *consensus.Message, loadSnapshot func(*consensus.Message) error,
+) (batch messageBatch, err error) {
 	for {
+		if batch.hasSnapshot = isSnapshot(message); batch.hasSnapshot {
+			if err := loadSnapshot(message); err != nil {
+				return batch, err
+			}
+		}
 		batch.data, err = consensus.AppendMessage(batch.data, message)
-		batch.hasSnapshot = isSnapshot(message)
 		if hasEntries(message) {
 			batch.lastAppend = message
 		}
@@ -192,7 +208,7 @@ func (t *transport) sendBatches(ctx context.Context, peerID uint64, queue chan *
 			return
 		case message = <-queue:
 		}
-		batch, err := collectBatch(message, queue)
+		batch, err := collectBatch(message, queue, t.loadSnapshot)
 		if queue == t.peers[peerID].dataQueue {
 			batch.number = number
 		}

@@ -26,7 +26,7 @@ func TestAppendIsNotQueuedAgainWhileItIsPending(t *testing.T) {
 	require.True(t, queueAppend(2, 2, 11, 0), "a commit index")
 	require.False(t, queueAppend(2, 2, 12, 1), "the queue is full")
 
-	batch, err := collectBatch(<-destination.dataQueue, destination.dataQueue)
+	batch, err := collectBatch(<-destination.dataQueue, destination.dataQueue, sender.loadSnapshot)
 	require.NoError(t, err)
 	require.EqualValues(t, 2, batch.lastAppend.ToIncarnation)
 	require.Len(t, batch.lastAppend.Raft.Entries, 1)

@@ -57,9 +57,8 @@ func ListMissingEntries(state *ledger.State, records []*revocation.Record, now t
 		if record.Justification == nil && record.IsExpired(now) {
 			continue
 		}
-		isAlwaysRestored := record.Justification != nil || record.Cause == revocation.CauseFederation
 		for _, key := range state.ListHolders(record.SKI) {
-			if key.KeyID != record.KeyID || !isAlwaysRestored && (key.IsRevoked() || !key.IsPublished()) {
+			if key.KeyID != record.KeyID || !isLasting(record) && (key.IsRevoked() || !key.IsPublished()) {
 				continue
 			}
 			if entry := describeRecord(record, &key, now); entry.AffectsKey(&key) {

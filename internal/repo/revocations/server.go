@@ -157,6 +157,9 @@ func (s *Server) readPage(request *http.Request) (page revocation.Page, err erro
 	}
 	var records []*revocation.Record
 	records, page.Next = log.ListChanges(page.Start, now)
+	// A peer would otherwise get back what OpenStore has removed.
+	cutoff := s.options.GetTime()
+	records = slices.DeleteFunc(records, func(record *revocation.Record) bool { return record.IsExpired(cutoff) && !isLasting(record) })
 	if err := s.limits.waitForQuota(request, len(records)); err != nil {
 		return page, err
 	}

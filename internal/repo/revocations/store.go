@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"time"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/revocation"
 )
@@ -19,7 +21,7 @@ const (
 	fileFormat = "pathseal replica revocations 1"
 )
 
-// Store is the union of every record that the replica has seen. It removes none. It is safe for concurrent use.
+// Store is the union of every record that the replica has seen. Only a start removes any. It is safe for concurrent use.
 type Store struct {
 	file *durable.AppendFile
 
@@ -30,7 +32,8 @@ type Store struct {
 }
 
 // OpenStore reads the records in directory. The ledger and the other replicas supply those of a damaged end of the file again.
-func OpenStore(directory string, logger *slog.Logger) (*Store, error) {
+// It removes the records that add nothing to committed, a ledger that the replica has on disk.
+func OpenStore(directory string, committed *ledger.State, logger *slog.Logger) (*Store, error) {
 	path := filepath.Join(directory, fileName)
 	file, frames, err := durable.OpenAppendFile(path, fileFormat)
 	if errors.Is(err, durable.ErrDamaged) {
@@ -39,12 +42,44 @@ func OpenStore(directory string, logger *slog.Logger) (*Store, error) {
 		return nil, err
 	}
 	groups := make([][]*revocation.Record, len(frames))
+	cutoff, removedCount := committed.GetExpiryCutoff(), 0
 	for index, frame := range frames {
-		if groups[index], err = revocation.ParseRecords(frame); err != nil {
+		records, err := revocation.ParseRecords(frame)
+		if err != nil {
 			return nil, fmt.Errorf("read %s: %w", path, err)
 		}
+		for _, record := range records {
+			if isRedundant(record, committed, cutoff) {
+				removedCount++
+			} else {
+				groups[index] = append(groups[index], record)
+			}
+		}
+	}
+	if removedCount > 0 {
+		frames = nil
+		for _, records := range groups {
+			if len(records) > 0 {
+				frames = append(frames, revocation.AppendReplicaRecords(nil, records))
+			}
+		}
+		file.ReplaceFrames(frames...)
 	}
 	return &Store{file: file, log: revocation.NewLog(groups...), changed: make(chan struct{})}, nil
+}
+
+// isLasting reports whether record has a use after its expiry: ListMissingEntries restores it.
+func isLasting(record *revocation.Record) bool {
+	return record.Justification != nil || record.Cause == revocation.CauseFederation
+}
+
+// isRedundant reports whether record has expired by cutoff, and neither ListMissingEntries nor ApplyRecords would use it.
+func isRedundant(record *revocation.Record, state *ledger.State, cutoff time.Time) bool {
+	if !record.IsExpired(cutoff) || isLasting(record) {
+		return false
+	}
+	holders := state.ListHolders(record.SKI)
+	return len(holders) == 1 && holders[0].IsObsolete(cutoff) && !record.RevokedAt.Before(revocation.TruncateTime(holders[0].WithdrawnAt))
 }
 
 // GetLog returns the current records.

@@ -1,12 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
-	"weak"
 
 	"pathseal.example/pathseal/internal/node/durable"
 )
@@ -17,30 +17,30 @@ func formatSnapshotName(data []byte) string {
 	return fmt.Sprintf("%s%x", snapshotPrefix, sha256.Sum256(data))
 }
 
-// hashedSnapshot is the name of the snapshot whose bytes begin at firstByte.
-type hashedSnapshot struct {
-	firstByte weak.Pointer[byte]
-	length    int
-	name      string
+// isReference reports whether data is the name of a snapshot, which may stand for its content. No content begins like a name.
+func isReference(data []byte) bool {
+	return len(data) == len(snapshotPrefix)+2*sha256.Size && bytes.HasPrefix(data, []byte(snapshotPrefix))
 }
 
-// getSnapshotName does not hash the same slice twice, which would stop the Raft loop for 1 ms per MB.
-func (s *Store) getSnapshotName(data []byte) string {
-	last := s.lastHashed.Load()
-	if last == nil || last.firstByte.Value() != &data[0] || last.length != len(data) {
-		last = &hashedSnapshot{weak.Make(&data[0]), len(data), formatSnapshotName(data)}
-		s.lastHashed.Store(last)
+// ResolveSnapshot returns data, or the content of the file if data is a result of WriteSnapshot. It is safe for concurrent use.
+func (s *Store) ResolveSnapshot(data []byte) ([]byte, error) {
+	if isReference(data) {
+		return s.readSnapshot(string(data))
 	}
-	return last.name
+	return data, nil
 }
 
 // WriteSnapshot stores data in a file named after its hash, unless that file exists. Calling it
-// in the background keeps the later SaveWrite of the same snapshot short.
+// in the background keeps the later SaveWrite of the same snapshot short. That may have the name in place of the data.
 func (s *Store) WriteSnapshot(data []byte) (name string, err error) {
 	if len(data) == 0 {
 		return "", nil
 	}
-	name = s.getSnapshotName(data)
+	if isReference(data) {
+		_, err := os.Stat(filepath.Join(s.directory, string(data)))
+		return string(data), err
+	}
+	name = formatSnapshotName(data)
 	path := filepath.Join(s.directory, name)
 	if _, err := os.Stat(path); err == nil {
 		return name, durable.SyncDirectory(s.directory)

@@ -12,7 +12,6 @@ import (
 	"math"
 	"path/filepath"
 	"runtime/debug"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -59,11 +58,10 @@ func newCorruptionError(cause any) error {
 
 // Store is an open data directory. Only WriteSnapshot and the methods for superseded states are safe for concurrent use.
 type Store struct {
-	directory  string
-	database   *bbolt.DB
-	fileID     string
-	saved      metadata
-	lastHashed atomic.Pointer[hashedSnapshot]
+	directory string
+	database  *bbolt.DB
+	fileID    string
+	saved     metadata
 }
 
 // Open reads directory, which the caller has locked. A directory without a database is a blank disk.
