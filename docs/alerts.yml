@@ -56,7 +56,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} holds {{ $value }} invalid routes"
       - alert: PathsealSignaturesLost
-        expr: increase(pathseal_router_signature_losses_total[15m]) > 0
+        # A starting router can learn a signed route before the unsigned one that it prefers.
+        expr: >-
+          increase(pathseal_router_signature_losses_total[15m]) > 0
+          unless on (job, instance) time() - process_start_time_seconds < 20 * 60
         labels: {severity: warning}
         annotations:
           summary: "Unsigned routes have replaced signed best routes at {{ $labels.instance }}; 'pathseal route summary' names the last prefix"

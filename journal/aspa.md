@@ -23,6 +23,15 @@ but would cost memory and time on each update of every router, and ASPAs change 
 | Verify each path under both tables | 0.59, 0.55, 0.42 s | 0.50, 0.44, 0.46 s |
 | First test its ASNs against an 8 KiB bit filter of the changed customers (chosen) | 0.18, 0.16, 0.16 s | 0.55, 0.47, 0.54 s |
 
+With the filter, an aged signed table withdrew 152,000 routes 0.49 s (BGPsec) and 0.28 s (packed) after one change, and 0.65 s and 0.39 s after all arrived (one run).
+
+**A router without ASPAs** makes one call for each distinct path, of 2.4 to 2.5 ns, beside about 600 ns for each unsigned route. The commits before and after, alternately, under a load of 60 to 100:
+
+| Workload | Before: median (range) | After | Memory |
+|---|---|---|---|
+| Unsigned, 950,000 routes, 25 runs | 0.582 s (0.461-0.727) | 0.591 s (0.483-0.780) | 57 MB both |
+| Signed, 200,000 routes, 5 runs | 4.25 s (4.10-4.44) | 4.29 s (4.18-4.48) | 176 MB both |
+
 ## Saying so first
 
 Only a network's own routers know its providers: routes through them come back as loops, so no table shows them. The CA therefore reads its routers'

@@ -123,3 +123,17 @@ func TestReloadRefusesAnASPAThatOmitsAProviderInUse(t *testing.T) {
 		waitForASPAState(t, lab, "unknown")
 	}
 }
+
+func TestRouterWithoutCachesGetsASPAsThroughTheRelay(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
+	lab := startLab(t, true, "--aspa")
+	connections := slices.DeleteFunc(lab.ListBlockableConnections(), func(connection inventory.Connection) bool {
+		return connection.Source != "router:r2" || connection.Kind != inventory.KindRTR
+	})
+	require.NotEmpty(t, connections)
+	require.NoError(t, supervisor.NewClient(lab).BlockConnections(t.Context(), "caches", connections))
+	labtest.RunJSON(t, nil, "aspa", "set", "0", "--force", "--asn", "64503", "--lab", lab.Directory)
+	waitForASPAState(t, lab, "invalid")
+}

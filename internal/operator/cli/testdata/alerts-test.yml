@@ -111,6 +111,10 @@ tests:
     input_series:
       - series: pathseal_router_signature_losses_total{instance="r1"}
         values: 7x4 0x4 1x30
+      - series: pathseal_router_signature_losses_total{instance="r2"}
+        values: 7x4 3x35
+      - series: process_start_time_seconds{instance="r2"}
+        values: -9000x4 270x35
     promql_expr_test:
       - {expr: ALERTS, eval_time: 9m, exp_samples: []}
       - expr: ALERTS
