@@ -136,3 +136,24 @@ func (h *host) timeKernelChange(groups []routeGroup, device string, change func(
 	})
 	return elapsed
 }
+
+// BenchmarkKernelMultipath times a second, equal full table until every kernel route has both gateways, and the loss of one session.
+// Run it with -benchtime 1x.
+func BenchmarkKernelMultipath(b *testing.B) {
+	groups := generateTable(rand.New(rand.NewPCG(1, 0)), fullTableSize, drawUsualPrefix)
+	router := newWorkspace(b).addHost("router")
+	primaryHost, backupHost := router.connectHost(router.addHost("primary"), 1), router.connectHost(router.addHost("backup"), 2)
+	router.startRouter("10.0.0.1", kernelSettings+"max_paths = 2\n"+formatPeer("primary", "198.19.1.2", 64501, `role = "provider"`)+
+		formatPeer("backup", "198.19.2.2", 64502, `role = "provider"`))
+	primary, backup := primaryHost.dialRouter("198.19.1.1", 64501), backupHost.dialRouter("198.19.2.1", 64502)
+	messages := encodeTable(groups, []uint32{64501}, "198.19.1.2", "2001:db8:ff:1::2")
+	b.ReportMetric(router.timeKernelChange(groups, "primary", func() { primary.sendMessages(messages) }).Seconds(), "install-s")
+	messages = encodeTable(groups, []uint32{64502}, "198.19.2.2", "2001:db8:ff:2::2")
+	startedAt := time.Now()
+	backup.sendMessages(messages)
+	waitForValue(router.workspace, "whether both are written", true, func() bool { return router.fetchKernelWriteCount() >= 2*fullTableSize })
+	b.ReportMetric(time.Since(startedAt).Seconds(), "second-path-s")
+	router.waitForRouteCount("dev backup weight 1 ", fullTableSize)
+	b.ReportMetric(router.timeKernelChange(groups, "backup", func() { _ = primary.connection.Close() }).Seconds(), "failover-s")
+	b.ReportMetric(0, "ns/op")
+}

@@ -11,6 +11,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/router/fib"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/view"
 )
@@ -67,6 +68,8 @@ type Config struct {
 	ViewWait config.Duration `toml:"view_wait,omitempty"`
 	// KernelTable is the number of the kernel routing table that gets the selected routes. Zero means none.
 	KernelTable uint32 `toml:"kernel_table,omitempty" config:"zero"`
+	// MaxPaths limits the equal routes that share a prefix's traffic in the kernel. Zero means one.
+	MaxPaths uint16 `toml:"max_paths,omitempty"`
 	// KeyTableMiB is the memory budget of the verifier's precomputed tables.
 	KeyTableMiB uint16                    `toml:"key_table_mib,omitempty"`
 	Transitions TransitionsConfig         `toml:"transitions,omitempty"`
@@ -130,6 +133,10 @@ func (c *Config) Validate() error {
 		return errors.New(`signature_format = "packed" requires bgpsec = true`)
 	case !c.BGPsec && c.BatchSignatures:
 		return errors.New("batch_signatures = true requires bgpsec = true")
+	case c.MaxPaths > fib.MaxPathCount:
+		return fmt.Errorf("max_paths %d exceeds %d", c.MaxPaths, fib.MaxPathCount)
+	case c.MaxPaths > 1 && c.KernelTable == 0:
+		return errors.New("max_paths requires kernel_table")
 	case c.MaxSetSize > packed.MaxSetSize:
 		return fmt.Errorf("max_set_size %d exceeds %d", c.MaxSetSize, packed.MaxSetSize)
 	case c.MaxSetSize != 0 && c.SignatureFormat != model.FormatPacked:

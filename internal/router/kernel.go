@@ -43,7 +43,12 @@ func (r *router) openKernel() (err error) {
 	case err != nil:
 		r.logger.Warn("a link failure will end sessions only after hold_time", "error", err)
 	case r.config.KernelTable != 0:
-		r.table.Update(transition.CauseLocal, func(tx *rib.Tx) { r.kernel.writer = fib.NewWriter(r.table, tx, r.kernel.monitor, r.logger) })
+		r.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
+			r.kernel.writer = fib.NewWriter(r.table, tx, r.kernel.monitor, r.logger)
+			if r.config.MaxPaths > 1 {
+				r.kernel.writer.EnableMultipath(tx, int(r.config.MaxPaths))
+			}
+		})
 	}
 	return nil
 }

@@ -82,6 +82,7 @@ func (c *Config) findRestartSetting(next *Config) string {
 		{"restart_time", c.RestartTime != next.RestartTime},
 		{"connect_retry", c.ConnectRetry != next.ConnectRetry},
 		{"kernel_table", c.KernelTable != next.KernelTable},
+		{"max_paths", max(c.MaxPaths, 1) != max(next.MaxPaths, 1)},
 		{"[transitions]", c.Transitions != next.Transitions},
 		{"whether there is a signing_key_file", (c.SigningKeyFile == "") != (next.SigningKeyFile == "")},
 		{"whether there is a [[cache]]", (len(c.Caches) == 0) != (len(next.Caches) == 0)},

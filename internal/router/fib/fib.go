@@ -44,6 +44,8 @@ func (g *Gateway) matches(via path) bool {
 type routeRequest struct {
 	prefix  bgp.Prefix
 	gateway Gateway
+	// equalGateways, unless nil, replaces gateway by several.
+	equalGateways []Gateway
 	// objectID, unless zero, names a nexthop group that stands for gateway.
 	objectID uint32
 	// isProbe requests the replacement of a route that does not exist, which changes nothing.
@@ -138,7 +140,7 @@ func (t *kernelTable) appendRequest(route *routeRequest, sequence uint32) {
 		messageType, flags, routeType = unix.RTM_DELROUTE, unix.NLM_F_REQUEST, unix.RTN_UNSPEC
 	case gateway.IsBlackhole:
 		routeType = unix.RTN_BLACKHOLE
-	case route.objectID == 0:
+	case route.objectID == 0 && route.equalGateways == nil:
 		// The gateway is already resolved. The kernel's own lookup would refuse one whose longest match
 		// has global scope (IPv4) or a gateway (IPv6), as the router's own routes do.
 		routeFlags = unix.RTNH_F_ONLINK
@@ -155,19 +157,26 @@ func (t *kernelTable) appendRequest(route *routeRequest, sequence uint32) {
 	dst = appendAddress(appendAttributeHeader(order.AppendUint32(dst, routeFlags), unix.RTA_DST, destination.BitLen()/8), destination)
 	dst = order.AppendUint32(appendAttributeHeader(dst, unix.RTA_TABLE, 4), t.id)
 	dst = order.AppendUint32(appendAttributeHeader(dst, unix.RTA_PRIORITY, 4), metric)
-	if route.objectID != 0 {
+	switch {
+	case route.objectID != 0:
 		dst = order.AppendUint32(appendAttributeHeader(dst, attributeNexthopID, 4), route.objectID)
-	} else if size := gateway.Address.BitLen() / 8; size > 0 {
+	case route.equalGateways != nil:
+		dst = appendMultipath(dst, route.equalGateways, destination)
+	case gateway.Address.IsValid():
 		dst = order.AppendUint32(appendAttributeHeader(dst, unix.RTA_OIF, 4), gateway.Interface)
-		if gateway.Address.Is4() == destination.Is4() {
-			dst = appendAddress(appendAttributeHeader(dst, unix.RTA_GATEWAY, size), gateway.Address)
-		} else {
-			dst = order.AppendUint16(appendAttributeHeader(dst, unix.RTA_VIA, 2+size), uint16(getAddressFamily(gateway.Address)))
-			dst = append(appendAddress(dst, gateway.Address), 0, 0)
-		}
+		dst = appendGatewayAddress(dst, gateway.Address, destination)
 	}
 	order.PutUint32(dst[start:], uint32(len(dst)-start))
 	t.requests = dst
+}
+
+func appendGatewayAddress(dst []byte, gateway, destination netip.Addr) []byte {
+	size := gateway.BitLen() / 8
+	if gateway.Is4() == destination.Is4() {
+		return appendAddress(appendAttributeHeader(dst, unix.RTA_GATEWAY, size), gateway)
+	}
+	dst = binary.NativeEndian.AppendUint16(appendAttributeHeader(dst, unix.RTA_VIA, 2+size), uint16(getAddressFamily(gateway)))
+	return append(appendAddress(dst, gateway), 0, 0)
 }
 
 func appendAttributeHeader(dst []byte, attributeType uint16, size int) []byte {

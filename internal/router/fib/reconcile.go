@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/vishvananda/netlink/nl"
@@ -27,10 +28,10 @@ const (
 
 // kernelRoute is a route with Pathseal's table and metric, as the kernel reports it.
 type kernelRoute struct {
-	prefix         netip.Prefix
-	protocol       uint8
-	via            path
-	hasSeveralHops bool
+	prefix   netip.Prefix
+	protocol uint8
+	// paths is not empty.
+	paths []path
 	// hasOptions means that the route has metrics, such as an MTU, or a preferred source. The router writes neither.
 	hasOptions bool
 }
@@ -127,7 +128,7 @@ func dumpOwnRoutes(table uint32, visit func([]kernelRoute) bool) error {
 	err := dumpRoutes(func(body []byte) bool {
 		prefix, paths := parseRoute(body)
 		if len(paths) > 0 && paths[0].table == table && paths[0].metric == Metric {
-			routes = append(routes, kernelRoute{prefix, body[protocolOffset], paths[0], len(paths) > 1, hasRouteOptions(body)})
+			routes = append(routes, kernelRoute{prefix, body[protocolOffset], paths, hasRouteOptions(body)})
 		}
 		if len(routes) < batchSize {
 			return true
@@ -175,7 +176,7 @@ func (w *Writer) compareRoutes(kernel *kernelTable, routes []kernelRoute) {
 	w.accessGateways(func(tx *rib.ReadTx) {
 		for _, route := range routes {
 			if route.hasOptions {
-				w.groups.markRouteOptions(route.via.objectID)
+				w.groups.markRouteOptions(route.paths[0].objectID)
 			}
 			prefix := bgp.PrefixFrom(route.prefix)
 			index, found := tx.FindPrefix(prefix, 0)
@@ -210,12 +211,16 @@ func (w *Writer) queueIfDifferent(tx *rib.ReadTx, index rib.Index, actual *kerne
 		return
 	}
 	best := tx.GetBest(index)
-	expected := routeRequest{gateway: w.tracker.findGateway(tx, &best), objectID: w.groups.byNumber[w.groups.getInstalled(index)].id}
+	expected := routeRequest{
+		gateway: w.tracker.findGateway(tx, &best), equalGateways: w.findEqualGateways(tx, w.multipath.listRoutes(tx, index)),
+		objectID: w.groups.byNumber[w.groups.getInstalled(index)].id,
+	}
 	if expected.matches(actual) {
 		return
 	}
 	// If its link has changed, the kernel has removed the route and the tracker is about to replace it.
-	if expected.gateway.Interface == 0 || w.tracker.monitor.isCurrent(expected.gateway) {
+	isOutdated := func(gateway Gateway) bool { return gateway.Interface != 0 && !w.tracker.monitor.isCurrent(gateway) }
+	if !isOutdated(expected.gateway) && !slices.ContainsFunc(expected.equalGateways, isOutdated) {
 		w.comparison.differenceCount++
 	}
 	w.groups.setInstalled(index, 0)
@@ -227,14 +232,16 @@ func (r *routeRequest) matches(actual *kernelRoute) bool {
 	switch {
 	case actual == nil || r.gateway == Gateway{}:
 		return actual == nil && r.gateway == Gateway{}
-	case actual.protocol != Protocol || actual.hasOptions || actual.via.objectID != r.objectID:
+	case actual.protocol != Protocol || actual.hasOptions || actual.paths[0].objectID != r.objectID:
 		return false
 	case r.objectID != 0:
 		return true
 	case r.gateway.IsBlackhole:
-		return actual.via.routeType == unix.RTN_BLACKHOLE
+		return actual.paths[0].routeType == unix.RTN_BLACKHOLE
+	case r.equalGateways != nil:
+		return matchesPaths(r.equalGateways, actual.paths)
 	}
-	return actual.via.routeType == unix.RTN_UNICAST && !actual.hasSeveralHops && r.gateway.matches(actual.via)
+	return actual.paths[0].routeType == unix.RTN_UNICAST && len(actual.paths) == 1 && r.gateway.matches(actual.paths[0])
 }
 
 // reconcileGroups queues the routes of each group whose objects another program has changed.

@@ -55,6 +55,7 @@ type Writer struct {
 	mutex sync.Mutex
 	// As for a peer, ordinary changes pass bulk ones. writing keeps its indexes from being reused.
 	changed, bulk, writing, refused *rib.Set
+	multipath                       *multipath
 	lastErr                         error
 	lostSources                     []*rib.Source
 	repairs                         repairHistory
@@ -244,7 +245,7 @@ func (w *Writer) queueRefused(kernel *kernelTable) {
 	notify.Send(w.signal)
 }
 
-// queueDependents queues the prefixes whose selected route has one of the next hops.
+// queueDependents queues the prefixes whose kernel route can depend on one of the next hops.
 func (w *Writer) queueDependents(nextHops []policy.NextHop) {
 	var scope rib.Scope
 	w.table.Read(func(tx *rib.ReadTx) { scope = tx.GetNextHopScope(nextHops...) })
@@ -253,10 +254,12 @@ func (w *Writer) queueDependents(nextHops []policy.NextHop) {
 		isMoved[nextHop] = true
 	}
 	_ = w.table.Scan(scope, func(tx *rib.ReadTx, index rib.Index) { // It fails only once the router stops.
-		if best := tx.GetBest(index); best.IsBest && isMoved[tx.GetHeader(best.Path).NextHop] {
-			w.mutex.Lock()
-			defer w.mutex.Unlock()
-			w.bulk.Add(index)
+		for route := range tx.Routes(index) {
+			if (route.IsBest || w.multipath != nil && route.State.IsUsable()) && isMoved[tx.GetHeader(route.Path).NextHop] {
+				w.mutex.Lock()
+				w.bulk.Add(index)
+				w.mutex.Unlock()
+			}
 		}
 	}, func() error {
 		notify.Send(w.signal)

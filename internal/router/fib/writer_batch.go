@@ -19,14 +19,25 @@ func (w *Writer) dequeueRoutes(tx *rib.ReadTx) bool {
 	w.routes = w.routes[:0]
 	for _, index := range dequeued {
 		prefix := tx.GetPrefix(index)
-		key := w.tracker.findGateways(tx, index)
+		equalRoutes := w.multipath.listRoutes(tx, index)
+		if len(equalRoutes) > 1 {
+			w.multipath.installed.Add(index)
+		} else if w.multipath != nil {
+			w.multipath.installed.Remove(index)
+		}
+		key, equalGateways := w.tracker.findGateways(tx, index), w.findEqualGateways(tx, equalRoutes)
 		w.tracker.signalIfCovering(prefix)
-		number := w.groups.selectGroup(index, &key)
+		number := uint8(0)
+		if equalGateways == nil {
+			number = w.groups.selectGroup(index, &key)
+		}
 		if number == 0 || number != w.groups.getInstalled(index) {
 			w.groups.setInstalled(index, number)
 			w.writing.Add(index)
 			w.indexes = append(w.indexes, index)
-			w.routes = append(w.routes, routeRequest{prefix: prefix, gateway: key.pair[0], objectID: w.groups.byNumber[number].id})
+			w.routes = append(w.routes, routeRequest{
+				prefix: prefix, gateway: key.pair[0], equalGateways: equalGateways, objectID: w.groups.byNumber[number].id,
+			})
 		}
 	}
 	return len(dequeued) > 0
@@ -57,6 +68,9 @@ func (w *Writer) writeBatch(kernel *kernelTable) {
 		if gateway := w.routes[position].gateway; gateway.Address.IsValid() && !gateway.IsBlackhole {
 			suspectGateways[gateway] = true
 			missing.Add(w.indexes[position])
+		}
+		for _, gateway := range w.routes[position].equalGateways {
+			suspectGateways[gateway] = true
 		}
 	})
 	// The route that a refused one should replace may depend on a revoked key.
@@ -149,6 +163,9 @@ func (w *Writer) queueChangedGroups() {
 	w.groups.dropFailedGateways(nil)
 	w.groups.resetDemand()
 	w.scanIndexes(func(tx *rib.ReadTx, index rib.Index) {
+		if w.findEqualGateways(tx, w.multipath.listRoutes(tx, index)) != nil {
+			return
+		}
 		key := w.tracker.findGateways(tx, index)
 		if w.groups.selectGroup(index, &key) != w.groups.getInstalled(index) {
 			w.bulk.Add(index)

@@ -34,7 +34,8 @@ func drawRoute(random *rand.Rand, source *Source, usesMED bool) *modelRoute {
 }
 
 // selectByElimination is the decision process as RFC 4271 words it. Routes are in order of router ID.
-func selectByElimination(routes []*modelRoute, preferSignedAfterLength bool, unresolvable map[policy.NextHop]bool) *Source {
+// It returns the sources that only the router ID separates, and so the selected one first.
+func selectByElimination(routes []*modelRoute, preferSignedAfterLength bool, unresolvable map[policy.NextHop]bool) (sources []*Source) {
 	routes = slices.DeleteFunc(slices.Clone(routes), func(route *modelRoute) bool { return route == nil || unresolvable[route.NextHop] })
 	steps := []func(left, right *modelRoute) bool{
 		func(left, right *modelRoute) bool { return left.LocalPref > right.LocalPref },
@@ -54,10 +55,10 @@ func selectByElimination(routes []*modelRoute, preferSignedAfterLength bool, unr
 			return slices.ContainsFunc(routes, func(other *modelRoute) bool { return isBetter(other, route) })
 		})
 	}
-	if len(routes) == 0 {
-		return nil
+	for _, route := range routes {
+		sources = append(sources, route.source)
 	}
-	return routes[0].source
+	return sources
 }
 
 const modelSourceCount = 6
@@ -115,8 +116,11 @@ func checkAgainstModel(t *testing.T, random *rand.Rand, afterLength, usesMED boo
 			require.Zero(t, *expected)
 			return
 		}
-		require.True(t, tx.GetBest(index).Source == selectByElimination(expected.usable[:], afterLength, unresolvable),
-			"selection of prefix %d", number)
+		equalSources := selectByElimination(expected.usable[:], afterLength, unresolvable)
+		require.True(t, tx.GetBest(index).Source == append(equalSources, nil)[0], "selection of prefix %d", number)
+		require.True(t, slices.EqualFunc(tx.AppendEqualRoutes(nil, index), equalSources, func(route Route, source *Source) bool {
+			return route.Source == source
+		}), "equal routes of prefix %d", number)
 		for sourceNumber, source := range sources {
 			require.Equal(t, expected.latest[sourceNumber], loadRoute(tx, tx.GetLatest(source, index)))
 		}

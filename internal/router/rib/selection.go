@@ -87,14 +87,28 @@ func (t *Tx) setBest(index Index, best, previous candidate) {
 
 // selectBest runs the decision process of RFC 4271 section 9.1.2.
 func (t *ReadTx) selectBest(candidates []candidate) candidate {
-	tied := make([]rankedRoute, 0, 4)
+	if len(candidates) == 1 && t.isSelectable(candidates[0]) {
+		return candidates[0]
+	}
+	var best rankedRoute
+	for _, route := range t.appendTiedRoutes(make([]rankedRoute, 0, 4), candidates) {
+		if best.header == nil || t.breakTie(route, best) < 0 {
+			best = route
+		}
+	}
+	return best.candidate
+}
+
+func (t *ReadTx) isSelectable(stored candidate) bool {
+	return stored.getState().IsUsable() && t.IsResolvable(t.getPath(stored))
+}
+
+// appendTiedRoutes appends to tied, which is empty, the candidates that remain after the comparison of MEDs.
+func (t *ReadTx) appendTiedRoutes(tied []rankedRoute, candidates []candidate) []rankedRoute {
 	bestRank := uint64(0)
 	for _, stored := range candidates {
-		if !stored.getState().IsUsable() || !t.IsResolvable(t.getPath(stored)) {
+		if !t.isSelectable(stored) {
 			continue
-		}
-		if len(candidates) == 1 {
-			return stored
 		}
 		route := rankedRoute{stored, t.getHeaderID(t.getRecord(t.getPath(stored)))}
 		if rank := t.computeRank(route); len(tied) == 0 || rank < bestRank {
@@ -104,25 +118,26 @@ func (t *ReadTx) selectBest(candidates []candidate) candidate {
 			tied = append(tied, route)
 		}
 	}
-	// Only the routes with the lowest MED of their neighbour AS remain.
-	if t.paths.medCount > 0 && len(tied) > 1 {
-		slices.SortFunc(tied, func(left, right rankedRoute) int {
-			return cmp.Or(cmp.Compare(left.header.accepted.NeighborASN, right.header.accepted.NeighborASN),
-				cmp.Compare(left.header.accepted.MED, right.header.accepted.MED))
-		})
+	if t.paths.medCount == 0 || len(tied) < 2 {
+		return tied
 	}
-	var best rankedRoute
+	// Only the routes with the lowest MED of their neighbour AS remain.
+	slices.SortFunc(tied, func(left, right rankedRoute) int {
+		return cmp.Or(cmp.Compare(left.header.accepted.NeighborASN, right.header.accepted.NeighborASN),
+			cmp.Compare(left.header.accepted.MED, right.header.accepted.MED))
+	})
 	var lowest *policy.Header
+	remaining := tied[:0]
 	for _, route := range tied {
 		header := &route.header.accepted
 		if lowest == nil || lowest.NeighborASN != header.NeighborASN {
 			lowest = header
 		}
-		if header.MED == lowest.MED && (best.header == nil || t.breakTie(route, best) < 0) {
-			best = route
+		if header.MED == lowest.MED {
+			remaining = append(remaining, route)
 		}
 	}
-	return best.candidate
+	return remaining
 }
 
 // computeRank packs the steps before MED into one number, the lowest of which wins: local origin,

@@ -70,7 +70,7 @@ type Tx struct {
 	isBulk, isClosed bool
 
 	hasChangedRoutes, hasResigned, hasReleased bool
-	reportsAlternatives                        bool
+	reportsAlternatives, reportsEqualRoutes    bool
 
 	// emptyIndexes holds the prefixes that have lost their last route.
 	emptyIndexes        Set
