@@ -313,3 +313,79 @@ func TestRouteServerPassesAnAuthorisedBlackholeRequestOn(t *testing.T) {
 	assert.Equal(t, "192.0.2.9", legacy.getUpdate(0).NextHop[bgp.IPv4].String())
 	assert.Empty(t, legacy.getRoute(1).communities)
 }
+
+// Each announcer has its own packed set of the same prefixes, so a set has selected routes and alternatives for one client.
+func TestPackedRoutesOfEachClientVerifyAfterRandomChangesAndRollovers(t *testing.T) {
+	const announcerCount, prefixCount, stepCount = 3, 60, 60
+	asns := []uint32{65000, 65001, 65002, 65003, 65004}
+	h := newRouteServerHarness(t, asns...)
+	// keys has those of each announcer, and then the server's. The first of each is in use.
+	var keys [announcerCount + 1][]*testKey
+	for number, asn := range append(asns[:announcerCount:announcerCount], routerASN) {
+		for range stepCount + 1 {
+			keys[number] = append(keys[number], newTestKey(t, asn))
+		}
+	}
+	h.startSigningRouter(slices.Concat(keys[:]...))
+	h.deliverKey(keys[announcerCount][0])
+	var clients []*packedPeer
+	for _, asn := range asns {
+		clients = append(clients, h.connectPacked(asn))
+	}
+	// refusedASNs is 0 where the announcer has no route. The announcer with the lowest number wins the tie.
+	var refusedASNs [prefixCount][announcerCount]uint32
+	selectAnnouncer := func(number, client int) int {
+		for announcer, refusedASN := range refusedASNs[number] {
+			if refusedASN != 0 && refusedASN != asns[client] && announcer != client {
+				return announcer
+			}
+		}
+		return -1
+	}
+	random := rand.New(rand.NewPCG(3, 4))
+	for range stepCount {
+		actor, start := random.IntN(announcerCount), random.IntN(prefixCount)
+		end := start + 1 + random.IntN(prefixCount-start)
+		attestAll := func() packedRoutes { return attestSet(makeSet(0, prefixCount+actor), keys[actor][0]) }
+		switch operation := random.IntN(6); operation {
+		case 0:
+			keys[announcerCount] = keys[announcerCount][1:]
+			h.deliverKey(keys[announcerCount][0])
+		case 1:
+			keys[actor] = keys[actor][1:]
+			resign := attestAll().selectMembers(0, 0)
+			for number := range refusedASNs {
+				if refusedASNs[number][actor] != 0 {
+					resign.members.Add(uint8(number))
+				}
+			}
+			if resign.members.Count() > 0 {
+				clients[actor].sendAndWait(resign.encode(false, 1))
+			}
+		default:
+			refusedASN, messages := uint32(0), bgp.AppendWithdrawals(nil, makeSet(start, end))
+			if operation > 2 {
+				refusedASN = asns[random.IntN(len(asns))]
+				routes := attestAll().selectMembers(start, end)
+				routes.transitive = encodeCommunities(fmt.Sprint("0:", refusedASN))
+				messages = routes.encode(true, 0)
+			}
+			clients[actor].sendAndWait(messages)
+			for number := start; number < end; number++ {
+				refusedASNs[number][actor] = refusedASN
+			}
+		}
+		for client, peer := range clients {
+			for number := range refusedASNs {
+				var expected []bgpsec.Hop
+				if announcer := selectAnnouncer(number, client); announcer >= 0 {
+					expected = []bgpsec.Hop{
+						{ASN: routerASN, SKI: keys[announcerCount][0].ski}, {ASN: asns[announcer], PCount: 1, SKI: keys[announcer][0].ski},
+					}
+				}
+				waitForValue(t, "hops", fmt.Sprint(expected), func() string { return fmt.Sprint(peer.getHops(number)) })
+			}
+			peer.verifyRoutes(slices.Concat(keys[:]...))
+		}
+	}
+}
