@@ -28,6 +28,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [host-faults](host-faults.md) | The median of the replicas' clocks; staggered dials; one descriptor budget; a user per unit | Fourteen scripts pass; a storm needs 4% more memory than in v0.3.0 |
 | [aspa](aspa.md) | The ASPA state is computed at import and not stored; the CA asks its routers before a change | Forged paths stopped in `norrland`: 32%, or 96% if all publish |
 | [export-class](export-class.md) | OTC carries the export class over iBGP | No leak through LOCAL_PREF |
+| [route-server](route-server.md) | One table, and a second selection for a client that may not have the selected route | 1,000 clients in a twelfth of BIRD's CPU time |
 | [as-path-rules](as-path-rules.md) | One lazy DFA per policy, and a shared cache of results | Sixty rules on a full table: 23 s to 0.8 s of CPU time |
 | [route-listings](route-listings.md) | Sorted pages in the router, and a streaming client | A full table: 20.6 s and 3 GB to 1.5 s and 23 MB |
 | [next-hop-tracking](next-hop-tracking.md) | Resolve against a copy of the kernel's routes; backups in nexthop groups | Failover of a full table: 8 s to 0.15 s |
