@@ -46,6 +46,14 @@ each now stores the others' chains.
 - RTR sessions end when the certificate of their handshake expires, so each side now sends its renewed chain in a PDU. An HTTP server
   closes a connection that predates its certificate, after the response. A router that dials its CA reconnects.
 
+## Measured
+
+Two networks with `lab init --certificate-lifetime 2m`, for ten minutes on real processes, one run each on a loaded machine: with standbys and
+dialling routers, with hosted CAs (both at a cycle of 10 s), and at the default cycle, where only the TLS certificates are short. No node logged
+a warning, raised an alarm or reset a BGP or RTR session, and the audits passed. `tls list` took 17 to 23 ms, and 33 and 36 ms when it also renewed
+the operator's certificate. A v0.3.0 command worked with renewed certificates on both sides. Nothing was measured at the federation's full size,
+where members that were admitted together are also due together.
+
 ## Viewers and the record of writes
 
 Rules per route would have left each new endpoint to its author. The mux treats every method but GET and HEAD as a write, before routing,

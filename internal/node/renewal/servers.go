@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"time"
 
@@ -65,7 +66,10 @@ func SendToServers(credentials *identity.Credentials, addresses []string) SendFu
 		sends = append(sends, func(ctx context.Context, request identity.RenewalRequest) (answer api.RenewalAnswer, err error) {
 			client := NewAnonymousClient(credentials, accept)
 			defer client.Close()
-			if err := client.Post(ctx, strings.TrimSuffix(address, "/")+api.PathTLSRenewal, request, &answer); err != nil {
+			err = client.Post(ctx, strings.TrimSuffix(address, "/")+api.PathTLSRenewal, request, &answer)
+			if httpapi.GetStatus(err) == http.StatusNotFound {
+				return answer, fmt.Errorf("%s is not a CA or a replica, or runs an earlier release", address)
+			} else if err != nil {
 				return answer, fmt.Errorf("%s: %w", address, err)
 			}
 			return answer, nil
