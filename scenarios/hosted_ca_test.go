@@ -222,6 +222,9 @@ func TestHostedMemberReachesOnlyItsOwnCA(t *testing.T) {
 	labtest.RunJSON(t, nil, l.buildOperatorCommand(identity.FederationASN, other, "roa", "list")...)
 	l.requireRefusal(1, "not authorized", l.buildOperatorCommand(identity.FederationASN, other, "roa", "remove", "10.1.0.0/24"))
 	l.requireRefusal(1, "standby of the hosted CAs", l.buildOperatorCommand(64502, l.standby.APIAddress, "ca", "takeover"))
+	for _, path := range []string{api.PathHostedMembers, api.PathHostedMembers + "/64502"} {
+		require.Equal(t, http.StatusForbidden, httpapi.GetStatus(l.Post(t.Context(), l.active, path, nil, nil)), "an operator reached the keys")
+	}
 	for serverName, paths := range map[string][]string{
 		"as64501.invalid": {api.PathROAs, api.PathRollovers, api.PathLease},
 		"as64502.invalid": {api.PathHostedMembers, api.PathHostedMembers + "/64502"},

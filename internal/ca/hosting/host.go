@@ -221,7 +221,10 @@ func (h *host) registerRoutes() {
 	httpapi.HandleQuery(mux, "GET "+api.PathHostedMembers, httpapi.AllowRead, func(*http.Request) ([]api.HostedMember, error) {
 		return h.describeTenants(), nil
 	})
-	allowKeys := httpapi.AllowFederation(identity.RoleOperator, identity.RoleHostedCA)
+	allowKeys := func(server, caller identity.Identity) bool {
+		return httpapi.AllowFederation(identity.RoleHostedCA)(server, caller) ||
+			caller == identity.Identity{ASN: identity.FederationASN, Role: identity.RoleOperator, Name: api.HostingOperatorName}
+	}
 	httpapi.HandleQuery(mux, "POST "+api.PathHostedMembers+"/{asn}", allowKeys, h.handleExport)
 	httpapi.HandleJSON(mux, "POST "+api.PathHostedMembers, allowKeys, func(_ *http.Request, files api.HostedFiles) (struct{}, error) {
 		defer notify.Send(h.filesChanged)

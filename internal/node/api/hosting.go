@@ -15,6 +15,10 @@ const (
 	PathHostedMembers = "/v1/hosted-members"
 )
 
+// HostingOperatorName names the only operator that may read and store HostedFiles. The commands issue its credentials in memory,
+// so they need the key of the TLS root.
+const HostingOperatorName = "federation-command"
+
 // HostedHolderPrefix starts the Lease.Holder of a hosted member's CA.
 const HostedHolderPrefix = "hosted by "
 

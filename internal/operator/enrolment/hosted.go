@@ -25,6 +25,7 @@ import (
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/keystore"
 )
 
 // stagingDirectoryName, in the federation's directory, holds a member's keys until a hosting process has them.
@@ -48,7 +49,7 @@ func (f *Federation) OpenHosts(ctx context.Context, addresses []string) (*Hosts,
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := root.IssueCredentials(identity.RoleOperator, "federation-command")
+	credentials, err := root.IssueCredentials(identity.RoleOperator, api.HostingOperatorName)
 	if err != nil {
 		return nil, err
 	}
@@ -240,6 +241,9 @@ func (h *Hosts) ImportMember(ctx context.Context, asn uint32, backupDirectory st
 	if err != nil {
 		return err
 	}
+	if h.findMember(asn).State == api.LeaseActive {
+		return config.InputErrorf("AS%d is already hosted, and that CA is active", asn)
+	}
 	return h.updateMember(ctx, asn, func(directory string, _ api.HostedFiles) (err error) {
 		if err := os.RemoveAll(directory); err != nil {
 			return err
@@ -250,11 +254,27 @@ func (h *Hosts) ImportMember(ctx context.Context, asn uint32, backupDirectory st
 		}
 		err = errors.Join(restoreMissingFile(backup, identity.AuthorityFileName, filepath.Join(directory, identity.AuthorityFileName)),
 			restoreMissingFile(os.DirFS(h.federation.directory), ca.TALFileName, filepath.Join(directory, ca.TALFileName)))
-		if err = cmp.Or(err, h.checkEnrolment(directory, asn)); err != nil {
+		if err = cmp.Or(err, checkKeysAreFiles(directory)); err == nil {
+			err = h.checkEnrolment(directory, asn)
+		}
+		if err != nil {
 			return config.NewFileError(backupDirectory, err)
 		}
 		return nil
 	})
+}
+
+// checkKeysAreFiles must precede any signature, because a member's reference to a key store would be resolved on the federation's hosts.
+func checkKeysAreFiles(directory string) error {
+	authority, authorityErr := identity.LoadAuthority(directory)
+	key, keyErr := ca.LoadKey(filepath.Join(directory, ca.KeyFileName))
+	if err := errors.Join(authorityErr, keyErr); err != nil {
+		return err
+	}
+	if uri := cmp.Or(authority.GetKeyLocation(), authority.GetKeyStore(), keystore.GetStoreURI(key)); uri != "" {
+		return fmt.Errorf("the member uses the key store %.200q, and a hosted CA needs its keys in files", uri)
+	}
+	return nil
 }
 
 // ExportMember writes the keys of hosted member asn as an encrypted backup without a configuration.
