@@ -85,7 +85,8 @@ func (t *keyTable) visitKeys(includesArchived bool, visitKey func(*Key)) {
 	}
 }
 
-// ListKeys returns, in order of position, the keys that isSelected accepts. Its cost grows with the ledger's age.
+// ListKeys returns, in order of position, the keys that isSelected, which runs concurrently, accepts.
+// Its cost grows with the ledger's age.
 func (s *State) ListKeys(isSelected func(*Key) bool) []Key { return s.selectKeys(true, isSelected) }
 
 // ListUnarchivedKeys is a quick ListKeys for an isSelected that accepts no key which is withdrawn and has CauseScheduled.
@@ -93,17 +94,56 @@ func (s *State) ListUnarchivedKeys(isSelected func(*Key) bool) []Key {
 	return s.selectKeys(false, isSelected)
 }
 
+// ListKeysBySKI is a quick ListKeys for a condition on the SKI, which unpacks no other key.
+func (s *State) ListKeysBySKI(isSelected func(model.SKI) bool) []Key {
+	var archived []Key
+	for ski, packed := range s.keys.archived.iterateItems() {
+		if isSelected(ski) {
+			archived = append(archived, unpackKey(ski, packed))
+		}
+	}
+	return sortKeys(archived, s.ListUnarchivedKeys(func(key *Key) bool { return isSelected(key.SKI) }))
+}
+
+// selectKeys calls isSelected concurrently for archived keys.
 func (s *State) selectKeys(includesArchived bool, isSelected func(*Key) bool) []Key {
-	var selected []*Key
-	s.keys.visitKeys(includesArchived, func(key *Key) {
+	var unarchived []Key
+	s.keys.visitKeys(false, func(key *Key) {
 		if isSelected(key) {
-			selected = append(selected, new(*key))
+			unarchived = append(unarchived, *key)
 		}
 	})
-	slices.SortFunc(selected, func(left, right *Key) int { return cmp.Compare(left.Position, right.Position) })
-	keys := make([]Key, len(selected))
-	for index, key := range selected {
-		keys[index] = *key
+	var parts [][]Key
+	if shards := s.keys.archived.shards; includesArchived && shards != nil {
+		parts, _ = mapInParallel(shards[:], func(part shard[model.SKI, string]) ([]Key, error) {
+			keys := make([]Key, 0, len(part.values))
+			for ski, packed := range part.values {
+				if keys = append(keys, unpackKey(ski, packed)); !isSelected(&keys[len(keys)-1]) {
+					keys = keys[:len(keys)-1]
+				}
+			}
+			return keys, nil
+		})
+	}
+	return sortKeys(append(parts, unarchived)...)
+}
+
+// sortKeys joins parts in order of position. It moves each key once, and compares without reading it.
+func sortKeys(parts ...[]Key) []Key {
+	type reference struct {
+		position uint64
+		key      *Key
+	}
+	var references []reference
+	for _, part := range parts {
+		for index := range part {
+			references = append(references, reference{part[index].Position, &part[index]})
+		}
+	}
+	slices.SortFunc(references, func(left, right reference) int { return cmp.Compare(left.position, right.position) })
+	keys := make([]Key, len(references))
+	for index, found := range references {
+		keys[index] = *found.key
 	}
 	return keys
 }

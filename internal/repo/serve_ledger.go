@@ -231,8 +231,8 @@ func (r *replica) findLedgerKeys(request *http.Request) ([]ledger.Key, error) {
 		return nil, err
 	}
 	var digits []byte
-	keys := current.Ledger.ListKeys(func(key *ledger.Key) bool {
-		digits = hex.AppendEncode(digits[:0], key.SKI[:])
+	keys := current.Ledger.ListKeysBySKI(func(ski model.SKI) bool {
+		digits = hex.AppendEncode(digits[:0], ski[:(len(prefix)+1)/2])
 		return bytes.HasPrefix(digits, prefix)
 	})
 	keys = keys[:min(len(keys), api.MaxLedgerMatchCount)]
