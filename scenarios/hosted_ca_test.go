@@ -162,8 +162,10 @@ func TestMemberMovesToItsOwnCAAndBackWithoutLosingARoute(t *testing.T) {
 
 	l.requireRefusal(2, "give its backup with --backup", l.buildFederationCommand("host", "--asn=64502", "--replace"))
 	labtest.RunJSON(t, nil, "ca", "backup", resolve("import"), "--config", resolve("ca.toml"), "--recipient", key.Recipient)
-	l.requireRefusal(2, "expected rsync", l.buildFederationCommand("host", "--asn=64501", "--backup", resolve("import"),
-		"--identity", resolve("backup.key")))
+	for otherASN, text := range map[string]string{"64501": "AS64501 is already hosted", "64504": "expected rsync"} {
+		l.requireRefusal(2, text, l.buildFederationCommand("host", "--asn", otherASN, "--backup", resolve("import"),
+			"--identity", resolve("backup.key")))
+	}
 	require.NoError(t, config.Write(l.ResolvePath(hosted.ConfigFile), &ca.HostedSettings{EventLogFile: "events.jsonl"}))
 	labtest.RunJSON(t, nil, l.buildFederationCommand("host", "--asn=64502", "--backup", resolve("import"),
 		"--identity", resolve("backup.key"))...)
