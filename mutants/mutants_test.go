@@ -89,8 +89,8 @@ var mutants = []mutant{
 	{
 		name: "replicas answer reads without confirmation",
 		edits: []edit{{"repo/serve_rrdp.go",
-			"serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.readServable(request)",
-			"serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.view.Load(), error(nil)"}},
+			"s.replica.readRecent(request.Context(), held)\n\tif err == nil {",
+			"s.replica.view.Load(), time.Duration(0), error(nil)\n\tif _ = held; err != nil {"}},
 		scenario: "../scenarios/minority-replicas.json", promise: checker.P3, cause: "acknowledged before it was read",
 	},
 	{
