@@ -198,9 +198,6 @@ func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string
 	if deadline, result := m.computeDrainDeadline(r, key); evidence.HasMajorityAnswered() && !now.Before(deadline) {
 		return result
 	}
-	if !r.Emergency && gate.probe.PreviousWave != 0 && gate.isPartialWaveDue(m.Policy.Cycle, now) {
-		return api.DrainUnconfirmed // Only failed routers and the routes from them are left.
-	}
 	if evidence.HoldoutCount == 0 || gate.isPartialWaveDue(m.Policy.Cycle, now) {
 		// Zero counts alone are no proof, because an update may have been in transit between them.
 		gate.probe.PreviousWave = gate.probe.Wave
