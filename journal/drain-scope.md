@@ -22,8 +22,13 @@ So the leader keeps two small sets per key, and derives them again when the CA s
 The drain ends when the next awaited set would be empty. Without failures that is the second wave, as before. A held drain gets further waves after 2 s and then at intervals of half its age,
 about ten in two minutes, which release the routers that have answered. No timeout decides that a router is clean.
 
-A sender no longer waits until a reporting peer has consumed its *re-signs*, only its routes *under the key*: that peer counts what it holds. Otherwise each hung neighbour blocked the answer
-of a healthy router, and made all that router's peers awaited. Senders confirm their output within 5 s, so that a later failure finds nothing unconfirmed.
+A hung neighbour used to block the answer of a healthy router in every wave, which would make all that router's peers awaited. Now a sender waits for the consumption of its re-signs once,
+and again only after it has sent the key again. From the second wave on it answers meanwhile with one route, as quiescent: it stays awaited, and its other peers do not.
+Senders confirm their output within 5 s, so that a later failure finds nothing unconfirmed.
+
+The first version did not wait for the re-signs at all on a relay session, since that peer counts what it holds. A model reviewer found three peers that do not: one that is not enrolled, one that is enrolled with
+`standard_rtr`, and one whose filter rejects the routes until a reload. With the session blocked for 5 s, an emergency ended as `complete` in under 0.1 s, and each lost 20 of 20 routes
+(`knownissues/scripts/drain-ends-before-resigns-arrive`). Counting filtered routes at the receiver was rejected: a filter would no longer stop a faulty peer from holding a drain.
 
 ## Options
 

@@ -252,14 +252,18 @@ func (m *fabricModel) answerProbe(router *modelRouter, probe api.Probe) (answer 
 		router.firstCounts[probe.Wave] = -1
 	}
 	lingerStart := m.now.Add(-modelCycle.SessionLinger())
-	hasLostSession, hasUnconsumedOutput := router.restartedAt.After(lingerStart), false
+	hasLostSession, hasUnconsumedOutput, awaitsResigns := router.restartedAt.After(lingerStart), false, false
 	for _, end := range router.ends {
-		awaitsResigns := end.peer.router.isForeign && end.hasSentOldKey && end.unconsumedCount > 0 && answer.RouteCount == 0
-		hasUnconsumedOutput = hasUnconsumedOutput || end.session != nil && (end.unconsumedOldCount > 0 || awaitsResigns)
+		end.hasSentOldKey = end.hasSentOldKey && (end.unconsumedCount > 0 || end.sent.usesOldKey())
+		awaitsResigns = awaitsResigns || end.session != nil && end.hasSentOldKey && answer.RouteCount == 0
+		hasUnconsumedOutput = hasUnconsumedOutput || end.session != nil && end.unconsumedOldCount > 0
 		hasLostSession = hasLostSession || end.endedAt.After(lingerStart)
 	}
-	if hasUnconsumedOutput {
+	if hasUnconsumedOutput || awaitsResigns && probe.PreviousWave == 0 {
 		return answer, answer.RouteCount > 0
+	}
+	if awaitsResigns {
+		answer.RouteCount = 1
 	}
 	switch count, isKnown := router.firstCounts[probe.PreviousWave]; {
 	case probe.PreviousWave == 0:

@@ -13,8 +13,6 @@ import (
 type Session interface {
 	// HasSentKey reports whether a route with the key may have been sent.
 	HasSentKey(model.KeyID) bool
-	// HasReportingPeer reports whether the peer answers probes itself.
-	HasReportingPeer() bool
 	// WaitInputConsumed returns when the input received so far is in the table.
 	WaitInputConsumed(context.Context) error
 	// WaitOutputConsumed returns when the peer has consumed every route dequeued so far.
@@ -52,15 +50,23 @@ func (b *barriers) beginRound(sessions []Session) {
 	}
 }
 
-// checkPassed reports whether the barriers that key needs have passed since round, and starts the missing ones.
-func (b *barriers) checkPassed(ctx context.Context, key model.KeyID, round uint64) bool {
+// checkInputPassed reports whether the input barriers have passed since round, and starts the missing ones.
+func (b *barriers) checkInputPassed(ctx context.Context, round uint64) bool {
 	hasPassed := true
 	for session, state := range b.sessions {
 		if state.input.passedRound.Load() < round {
 			hasPassed = false
 			b.startBarrier(ctx, &state.input, session.WaitInputConsumed)
 		}
-		if state.output.passedRound.Load() < round && !session.HasReportingPeer() && session.HasSentKey(key) {
+	}
+	return hasPassed
+}
+
+// checkOutputPassed is checkInputPassed for the output of the sessions that were sent key.
+func (b *barriers) checkOutputPassed(ctx context.Context, key model.KeyID, round uint64) bool {
+	hasPassed := true
+	for session, state := range b.sessions {
+		if state.output.passedRound.Load() < round && session.HasSentKey(key) {
 			hasPassed = false
 			b.startBarrier(ctx, &state.output, session.WaitOutputConsumed)
 		}

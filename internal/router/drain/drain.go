@@ -1,12 +1,13 @@
 // Package drain owns a router's answers to the probes of drain gates.
 //
 // A router answers zero only when no usable route depends on the key, it has processed the input
-// that it had received, and its peers have consumed what it has sent under the key. A peer that does
-// not answer probes must have consumed the re-signs too. The answer is local to the router's sessions,
-// so it holds for any topology, route reflectors included.
+// that it had received, and every peer that was sent the key has consumed the re-signs. That covers the
+// peers whose answers no gate awaits, and the routes that a peer stores but does not use yet. The answer
+// is local to the router's sessions, so it holds for any topology, route reflectors included.
 package drain
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -37,9 +38,9 @@ type Usage struct {
 	StoreCount uint64
 	// SendRound rises with the first route under the key that is sent after the earlier ones were consumed.
 	SendRound uint64
-	// HasUnconsumedOutput means that a peer which answers probes has yet to consume a route under the key.
+	// HasUnconsumedOutput means that a peer has yet to consume a route under the key.
 	HasUnconsumedOutput bool
-	// HasQueuedResigns means that another peer may still have routes with the key whose replacements are not dequeued.
+	// HasQueuedResigns means that a peer may still have routes with the key whose replacements are not dequeued.
 	HasQueuedResigns bool
 	// HasPendingRoutes means that a route with the key awaits another key, and may become usable.
 	HasPendingRoutes bool
@@ -66,8 +67,8 @@ type waveState struct {
 	wave uint64
 	// zeroRound is the round since which nothing has depended on the key, at storeCount, or 0.
 	zeroRound, storeCount uint64
-	// isFlushed means that barriers started in zeroRound or later have passed.
-	isFlushed bool
+	// isInputConsumed means that input barriers started in zeroRound or later have passed.
+	isInputConsumed bool
 	// firstActivity is that at the first answer which was zero or quiescent, or nil.
 	firstActivity *activity
 }
@@ -75,6 +76,11 @@ type waveState struct {
 type keyState struct {
 	lastProbedAt time.Time
 	waves        []*waveState
+	// dequeuedRound is the round since which no re-sign of the routes up to sendRound has been queued, or 0.
+	dequeuedRound, sendRound uint64
+	// areResignsConsumed means that output barriers started in dequeuedRound or later have passed.
+	// It outlasts the wave, so a peer that fails afterwards delays no answer.
+	areResignsConsumed bool
 }
 
 func (k *keyState) findWave(wave uint64) *waveState {
@@ -133,38 +139,56 @@ func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, usage Usage)
 	answer = api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: usage.RouteCount}
 	if usage.RouteCount > 0 {
 		state.zeroRound = 0
-	} else if !t.checkFlushed(ctx, probe.Key, state, usage) {
-		return answer, false
+	} else {
+		isInputConsumed, areResignsConsumed := t.checkInputConsumed(ctx, state, usage), t.checkResignsConsumed(ctx, probe.Key, usage)
+		if !isInputConsumed || usage.HasUnconsumedOutput || usage.HasPendingRoutes || !areResignsConsumed && probe.PreviousWave == 0 {
+			return answer, false
+		}
+		if !areResignsConsumed {
+			// A peer may still have a route. Without an answer, the next wave would await all the router's other peers too.
+			answer.RouteCount = 1
+		}
 	}
 	current := activity{usage.StoreCount, usage.SendRound}
 	switch previous := key.findWave(probe.PreviousWave); {
 	case probe.PreviousWave == 0, usage.HasUnconsumedOutput:
 	case previous != nil && previous.firstActivity != nil:
 		answer.Quiescent = *previous.firstActivity == current
-	case usage.RouteCount > 0:
+	case answer.RouteCount > 0:
 		answer.Quiescent = previous != nil
 	default: // The router has joined the island since the previous wave, or had not finished it.
 		answer.Quiescent = current == activity{} && !t.router.MayHaveLostSession()
 	}
-	if state.firstActivity == nil && (usage.RouteCount == 0 || answer.Quiescent) {
+	if state.firstActivity == nil && (answer.RouteCount == 0 || answer.Quiescent) {
 		state.firstActivity = new(current)
 	}
 	return answer, true
 }
 
-// checkFlushed reports whether a router without routes under the key may answer, and starts the barriers that are missing.
-func (t *Tracker) checkFlushed(ctx context.Context, id model.KeyID, state *waveState, usage Usage) bool {
+// checkInputConsumed starts the input barriers that a router without routes under the key lacks for this wave.
+func (t *Tracker) checkInputConsumed(ctx context.Context, state *waveState, usage Usage) bool {
 	if state.zeroRound == 0 || state.storeCount != usage.StoreCount {
-		state.zeroRound = t.barriers.round
-		state.storeCount = usage.StoreCount
-		state.isFlushed = false
+		state.zeroRound, state.storeCount, state.isInputConsumed = t.barriers.round, usage.StoreCount, false
 	}
-	if usage.HasQueuedResigns && !state.isFlushed {
-		state.zeroRound = 0 // The barriers must start after the dequeue.
-		return false
+	state.isInputConsumed = state.isInputConsumed || t.barriers.checkInputPassed(ctx, state.zeroRound)
+	return state.isInputConsumed
+}
+
+// checkResignsConsumed starts the output barriers that a router without routes under the key lacks.
+func (t *Tracker) checkResignsConsumed(ctx context.Context, id model.KeyID, usage Usage) bool {
+	key := t.keys[id]
+	if key.sendRound != usage.SendRound {
+		key.dequeuedRound, key.sendRound, key.areResignsConsumed = 0, usage.SendRound, false
 	}
-	state.isFlushed = state.isFlushed || t.barriers.checkPassed(ctx, id, state.zeroRound)
-	return state.isFlushed && !usage.HasUnconsumedOutput && !usage.HasPendingRoutes
+	switch {
+	case key.areResignsConsumed:
+	case usage.HasQueuedResigns, usage.HasUnconsumedOutput:
+		key.dequeuedRound = 0 // The barriers must start after the dequeue, and when any further route would change SendRound.
+	default:
+		key.dequeuedRound = cmp.Or(key.dequeuedRound, t.barriers.round)
+		key.areResignsConsumed = t.barriers.checkOutputPassed(ctx, id, key.dequeuedRound)
+	}
+	return key.areResignsConsumed
 }
 
 // trackKeys remembers a key for a cycle after its last probe, since the list is empty after a leader change.

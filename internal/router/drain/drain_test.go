@@ -29,7 +29,6 @@ func (r *fakeRouter) UnpinKeys(ids []model.KeyID)             { r.pinCount -= le
 func (r *fakeRouter) MayHaveLostSession() bool                { return r.hasLostSession }
 func (r *fakeRouter) ListSessions() []Session                 { return []Session{r} }
 func (r *fakeRouter) HasSentKey(id model.KeyID) bool          { return id == sentKey }
-func (r *fakeRouter) HasReportingPeer() bool                  { return false }
 func (r *fakeRouter) WaitInputConsumed(context.Context) error { return nil }
 func (r *fakeRouter) ProbePeer(context.Context) error         { return r.probeError }
 
@@ -121,5 +120,29 @@ func TestAnswersFollowBarriersAndLateArrivals(t *testing.T) {
 		answerProbes()
 		assert.Zero(t, router.pinCount)
 		assert.True(t, tracker.IsIdle())
+	})
+}
+
+func TestUnconsumedResignsHoldOnlyTheSenderAndOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router := &fakeRouter{usages: map[model.KeyID]Usage{sentKey: {StoreCount: 3, SendRound: 1}}, consumed: make(chan struct{})}
+		tracker := NewTracker(router, model.Cycle(time.Minute), make(chan struct{}, 1))
+		answerWave := func(wave uint64) []api.ProbeAnswer {
+			probes := []api.Probe{{Key: sentKey, Wave: wave, PreviousWave: wave - 1}}
+			tracker.AnswerProbes(t.Context(), probes, time.Now())
+			synctest.Wait()
+			return tracker.AnswerProbes(t.Context(), probes, time.Now())
+		}
+		assert.Empty(t, answerWave(1))
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 2, RouteCount: 1, Quiescent: true}}, answerWave(2))
+		close(router.consumed)
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 3, Quiescent: true}}, answerWave(3))
+
+		router.consumed = make(chan struct{})
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 4, Quiescent: true}}, answerWave(4), "the peer stalls after the re-signs")
+		router.usages[sentKey] = Usage{StoreCount: 4, SendRound: 1}
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 5}}, answerWave(5), "the router stored the key and did not send it")
+		router.usages[sentKey] = Usage{StoreCount: 4, SendRound: 2}
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 6, RouteCount: 1}}, answerWave(6), "the peer was sent the key again")
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"pathseal.example/pathseal/internal/base/notify"
-	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -22,21 +21,15 @@ type changeBarrier struct {
 // barrierWait ends with pass number passCount. It applies while the key has the same wave and rib.KeyUsage.StoreCount.
 type barrierWait struct{ wave, storeCount, passCount uint64 }
 
-// HasReportingPeer reports whether the peer counts its routes for a drain itself, because it has a Pathseal cache or this relay.
-func (s *Sender) HasReportingPeer() bool {
-	return s.SendsBGPsec() && s.session.Remote.ReporterID != 0 && s.session.Features.Has(bgp.FeatureRelay)
-}
-
-// HasQueuedResigns reports whether any other peer that was sent the probe's key may have routes under it whose re-signs,
-// replacements or withdrawals are still queued.
-// No usable route may depend on the key. Options.KeyDrained is signalled once they are dequeued.
+// HasQueuedResigns reports whether a peer that was sent the probe's key may have routes under it whose re-signs, replacements
+// or withdrawals are still queued. No usable route may depend on the key. Options.KeyDrained is signalled once they are dequeued.
 // For an emergency whose re-signs are sent first, only those count.
 func (p *Pipeline) HasQueuedResigns(tx *rib.ReadTx, probe api.Probe) (isQueued bool) {
 	storeCount := tx.GetKeyUsage(probe.Key).StoreCount
 	isPrioritized := probe.Emergency && slices.Contains(p.emergencyASNs, probe.Key.ASN)
 	for _, s := range p.senders {
 		s.mutex.Lock()
-		if !s.HasReportingPeer() && s.sentKeys.containsKey(probe.Key) {
+		if s.sentKeys.containsKey(probe.Key) {
 			isQueued = s.awaitChanges(probe, storeCount) || isQueued || s.awaitResigns(isPrioritized)
 		}
 		s.mutex.Unlock()
