@@ -137,6 +137,9 @@ func (s *Sender) dequeueBatch(tx *rib.ReadTx, selected lane) *batch {
 	b.copyAlternatives(tx)
 	b.extendAttestations(tx)
 	b.offerResigns()
+	if b.weight >= maxBatchWeight {
+		s.resignBatchSize = b.write.routeCount * min(len(b.resignWords)+len(b.reused), 1)
+	}
 	s.writes = append(s.writes, b.write)
 	s.sentCount += uint64(b.write.routeCount)
 	return b

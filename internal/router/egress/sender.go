@@ -68,6 +68,8 @@ type Sender struct {
 	urgent urgentState
 	// workerCount counts the goroutines that each send one bulk batch; waitingWorkerCount of them have yet to dequeue.
 	workerCount, waitingWorkerCount int
+	// resignBatchSize is the number of routes in the last full batch, if that had re-signs from dequeueResigns, and otherwise 0.
+	resignBatchSize int
 	// socketWindow applies if lacksMarkers.
 	lacksMarkers bool
 	socketWindow socketWindow

@@ -151,7 +151,7 @@ func (s *Sender) needsWorker() bool {
 	if s.lacksMarkers {
 		maxWorkerCount = min(maxWorkerCount, s.socketWindow.getSize())
 	}
-	return s.workerCount < maxWorkerCount && s.countSendable() > s.waitingWorkerCount*signedBatchSize &&
+	return s.workerCount < maxWorkerCount && s.countSendable() > s.waitingWorkerCount*max(s.resignBatchSize, signedBatchSize) &&
 		!s.isBulkBlocked && !s.isDefaultPending() && !s.isEndOfRIBPending()
 }
 

@@ -35,7 +35,7 @@ type packedParser struct {
 	message       packed.Message
 	announcements *batch
 	resigns       *resignBatch
-	// isBulk means that a batch has been filled.
+	// isBulk means that a batch of announcements has been filled. Ordinary updates can follow one of re-signs.
 	isBulk bool
 	// remainingByteCount is the length of the current and all further messages.
 	remainingByteCount int
@@ -90,8 +90,8 @@ func (p *packedParser) addMessage(body []byte) error {
 			return err
 		}
 		if p.isBatchFull() {
+			p.isBulk = p.isBulk || p.announcements != nil
 			p.flush()
-			p.isBulk = true
 			if err := p.receiver.session.Err(); err != nil {
 				return err
 			}

@@ -19,7 +19,7 @@ const (
 	maxResignRouteCount       = 128 << 10
 	maxResignAttestationCount = 2048
 	// One transaction commits re-signs up to maxChunkWeight. Each weighs itemWeight, and 1 for each of its routes.
-	maxChunkWeight = 32 << 10
+	maxChunkWeight = 16 << 10
 	itemWeight     = 64
 	// maxConvertedCount is the number of routes that do not keep their state after which a transaction ends, and
 	// maxGeneralCount the number from which they are committed before the next.
