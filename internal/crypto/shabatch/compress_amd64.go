@@ -8,3 +8,11 @@ package shabatch
 //
 //go:noescape
 func compressLanes(digests *[16][32]byte, padded *[16][1024]byte, blockCounts *[16]uint32)
+
+// compressPair is compressLanes for two messages, with the SHA instructions.
+//
+//go:noescape
+func compressPair(digests *[2][32]byte, padded *[2][1024]byte, blockCounts *[2]uint32)
+
+// hasSHAInstructions requires CPUID leaf 7, which every processor with AVX2 has.
+func hasSHAInstructions() bool

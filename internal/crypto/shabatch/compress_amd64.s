@@ -2342,3 +2342,354 @@ block:
 	VMOVDQU32  Z1, 448(AX)
 	VZEROUPPER
 	RET
+
+// func compressPair(digests *[2][32]byte, padded *[2][1024]byte, blockCounts *[2]uint32)
+// Requires: AVX, SHA
+TEXT ·compressPair(SB), NOSPLIT, $64-24
+	MOVQ    digests+0(FP), AX
+	MOVQ    padded+8(FP), CX
+	MOVQ    blockCounts+16(FP), DX
+	XORL    BX, BX
+	VMOVDQU byteSwap<>+0(SB), X14
+	VMOVDQU orderedState<>+0(SB), X1
+	VMOVDQU orderedState<>+16(SB), X2
+	VMOVDQU orderedState<>+0(SB), X7
+	VMOVDQU orderedState<>+16(SB), X8
+
+block:
+	VMOVDQU X1, (SP)
+	VMOVDQU X2, 16(SP)
+	VMOVDQU X7, 32(SP)
+	VMOVDQU X8, 48(SP)
+
+	// Rounds 0 to 3
+	VMOVDQU     (CX), X3
+	VPSHUFB     X14, X3, X3
+	VPADDD      roundConstants<>+0(SB), X3, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	VMOVDQU     1024(CX), X9
+	VPSHUFB     X14, X9, X9
+	VPADDD      roundConstants<>+0(SB), X9, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 4 to 7
+	VMOVDQU     16(CX), X4
+	VPSHUFB     X14, X4, X4
+	VPADDD      roundConstants<>+16(SB), X4, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	VMOVDQU     1040(CX), X10
+	VPSHUFB     X14, X10, X10
+	VPADDD      roundConstants<>+16(SB), X10, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 8 to 11
+	VMOVDQU     32(CX), X5
+	VPSHUFB     X14, X5, X5
+	VPADDD      roundConstants<>+32(SB), X5, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	VMOVDQU     1056(CX), X11
+	VPSHUFB     X14, X11, X11
+	VPADDD      roundConstants<>+32(SB), X11, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 12 to 15
+	VMOVDQU     48(CX), X6
+	VPSHUFB     X14, X6, X6
+	VPADDD      roundConstants<>+48(SB), X6, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	VMOVDQU     1072(CX), X12
+	VPSHUFB     X14, X12, X12
+	VPADDD      roundConstants<>+48(SB), X12, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 16 to 19
+	SHA256MSG1  X4, X3
+	VPALIGNR    $0x04, X5, X6, X13
+	VPADDD      X13, X3, X3
+	SHA256MSG2  X6, X3
+	VPADDD      roundConstants<>+64(SB), X3, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X10, X9
+	VPALIGNR    $0x04, X11, X12, X13
+	VPADDD      X13, X9, X9
+	SHA256MSG2  X12, X9
+	VPADDD      roundConstants<>+64(SB), X9, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 20 to 23
+	SHA256MSG1  X5, X4
+	VPALIGNR    $0x04, X6, X3, X13
+	VPADDD      X13, X4, X4
+	SHA256MSG2  X3, X4
+	VPADDD      roundConstants<>+80(SB), X4, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X11, X10
+	VPALIGNR    $0x04, X12, X9, X13
+	VPADDD      X13, X10, X10
+	SHA256MSG2  X9, X10
+	VPADDD      roundConstants<>+80(SB), X10, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 24 to 27
+	SHA256MSG1  X6, X5
+	VPALIGNR    $0x04, X3, X4, X13
+	VPADDD      X13, X5, X5
+	SHA256MSG2  X4, X5
+	VPADDD      roundConstants<>+96(SB), X5, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X12, X11
+	VPALIGNR    $0x04, X9, X10, X13
+	VPADDD      X13, X11, X11
+	SHA256MSG2  X10, X11
+	VPADDD      roundConstants<>+96(SB), X11, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 28 to 31
+	SHA256MSG1  X3, X6
+	VPALIGNR    $0x04, X4, X5, X13
+	VPADDD      X13, X6, X6
+	SHA256MSG2  X5, X6
+	VPADDD      roundConstants<>+112(SB), X6, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X9, X12
+	VPALIGNR    $0x04, X10, X11, X13
+	VPADDD      X13, X12, X12
+	SHA256MSG2  X11, X12
+	VPADDD      roundConstants<>+112(SB), X12, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 32 to 35
+	SHA256MSG1  X4, X3
+	VPALIGNR    $0x04, X5, X6, X13
+	VPADDD      X13, X3, X3
+	SHA256MSG2  X6, X3
+	VPADDD      roundConstants<>+128(SB), X3, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X10, X9
+	VPALIGNR    $0x04, X11, X12, X13
+	VPADDD      X13, X9, X9
+	SHA256MSG2  X12, X9
+	VPADDD      roundConstants<>+128(SB), X9, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 36 to 39
+	SHA256MSG1  X5, X4
+	VPALIGNR    $0x04, X6, X3, X13
+	VPADDD      X13, X4, X4
+	SHA256MSG2  X3, X4
+	VPADDD      roundConstants<>+144(SB), X4, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X11, X10
+	VPALIGNR    $0x04, X12, X9, X13
+	VPADDD      X13, X10, X10
+	SHA256MSG2  X9, X10
+	VPADDD      roundConstants<>+144(SB), X10, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 40 to 43
+	SHA256MSG1  X6, X5
+	VPALIGNR    $0x04, X3, X4, X13
+	VPADDD      X13, X5, X5
+	SHA256MSG2  X4, X5
+	VPADDD      roundConstants<>+160(SB), X5, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X12, X11
+	VPALIGNR    $0x04, X9, X10, X13
+	VPADDD      X13, X11, X11
+	SHA256MSG2  X10, X11
+	VPADDD      roundConstants<>+160(SB), X11, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 44 to 47
+	SHA256MSG1  X3, X6
+	VPALIGNR    $0x04, X4, X5, X13
+	VPADDD      X13, X6, X6
+	SHA256MSG2  X5, X6
+	VPADDD      roundConstants<>+176(SB), X6, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X9, X12
+	VPALIGNR    $0x04, X10, X11, X13
+	VPADDD      X13, X12, X12
+	SHA256MSG2  X11, X12
+	VPADDD      roundConstants<>+176(SB), X12, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 48 to 51
+	SHA256MSG1  X4, X3
+	VPALIGNR    $0x04, X5, X6, X13
+	VPADDD      X13, X3, X3
+	SHA256MSG2  X6, X3
+	VPADDD      roundConstants<>+192(SB), X3, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X10, X9
+	VPALIGNR    $0x04, X11, X12, X13
+	VPADDD      X13, X9, X9
+	SHA256MSG2  X12, X9
+	VPADDD      roundConstants<>+192(SB), X9, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 52 to 55
+	SHA256MSG1  X5, X4
+	VPALIGNR    $0x04, X6, X3, X13
+	VPADDD      X13, X4, X4
+	SHA256MSG2  X3, X4
+	VPADDD      roundConstants<>+208(SB), X4, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X11, X10
+	VPALIGNR    $0x04, X12, X9, X13
+	VPADDD      X13, X10, X10
+	SHA256MSG2  X9, X10
+	VPADDD      roundConstants<>+208(SB), X10, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 56 to 59
+	SHA256MSG1  X6, X5
+	VPALIGNR    $0x04, X3, X4, X13
+	VPADDD      X13, X5, X5
+	SHA256MSG2  X4, X5
+	VPADDD      roundConstants<>+224(SB), X5, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X12, X11
+	VPALIGNR    $0x04, X9, X10, X13
+	VPADDD      X13, X11, X11
+	SHA256MSG2  X10, X11
+	VPADDD      roundConstants<>+224(SB), X11, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+
+	// Rounds 60 to 63
+	SHA256MSG1  X3, X6
+	VPALIGNR    $0x04, X4, X5, X13
+	VPADDD      X13, X6, X6
+	SHA256MSG2  X5, X6
+	VPADDD      roundConstants<>+240(SB), X6, X0
+	SHA256RNDS2 X0, X1, X2
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X1
+	SHA256MSG1  X9, X12
+	VPALIGNR    $0x04, X10, X11, X13
+	VPADDD      X13, X12, X12
+	SHA256MSG2  X11, X12
+	VPADDD      roundConstants<>+240(SB), X12, X0
+	SHA256RNDS2 X0, X7, X8
+	VPSHUFD     $0x0e, X0, X0
+	SHA256RNDS2 X0, X8, X7
+	ADDQ        $0x40, CX
+	INCL        BX
+	VPADDD      (SP), X1, X1
+	VPADDD      16(SP), X2, X2
+
+	// Store the digest after the message's last block
+	CMPL        BX, (DX)
+	JNE         stored0
+	VPUNPCKHQDQ X2, X1, X13
+	VPSHUFD     $0xb1, X13, X13
+	VPSHUFB     X14, X13, X13
+	VMOVDQU     X13, (AX)
+	VPUNPCKLQDQ X2, X1, X13
+	VPSHUFD     $0xb1, X13, X13
+	VPSHUFB     X14, X13, X13
+	VMOVDQU     X13, 16(AX)
+
+stored0:
+	VPADDD 32(SP), X7, X7
+	VPADDD 48(SP), X8, X8
+
+	// Store the digest after the message's last block
+	CMPL        BX, 4(DX)
+	JNE         stored1
+	VPUNPCKHQDQ X8, X7, X13
+	VPSHUFD     $0xb1, X13, X13
+	VPSHUFB     X14, X13, X13
+	VMOVDQU     X13, 32(AX)
+	VPUNPCKLQDQ X8, X7, X13
+	VPSHUFD     $0xb1, X13, X13
+	VPSHUFB     X14, X13, X13
+	VMOVDQU     X13, 48(AX)
+
+stored1:
+	CMPL BX, (DX)
+	JB   block
+	CMPL BX, 4(DX)
+	JB   block
+	RET
+
+DATA orderedState<>+0(SB)/4, $0x9b05688c
+DATA orderedState<>+4(SB)/4, $0x510e527f
+DATA orderedState<>+8(SB)/4, $0xbb67ae85
+DATA orderedState<>+12(SB)/4, $0x6a09e667
+DATA orderedState<>+16(SB)/4, $0x5be0cd19
+DATA orderedState<>+20(SB)/4, $0x1f83d9ab
+DATA orderedState<>+24(SB)/4, $0xa54ff53a
+DATA orderedState<>+28(SB)/4, $0x3c6ef372
+GLOBL orderedState<>(SB), RODATA|NOPTR, $32
+
+// func hasSHAInstructions() bool
+// Requires: CPUID
+TEXT ·hasSHAInstructions(SB), NOSPLIT, $0-1
+	MOVL $0x00000007, AX
+	XORL CX, CX
+	CPUID
+	SHRL $0x1d, BX
+	ANDL $0x01, BX
+	MOVB BL, ret+0(FP)
+	RET

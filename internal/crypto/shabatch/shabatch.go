@@ -1,5 +1,6 @@
 // Package shabatch computes the SHA-256 digests of many short messages. With
-// AVX-512 it hashes sixteen messages at a time; otherwise it uses crypto/sha256.
+// AVX-512 it hashes sixteen messages at a time, and with the SHA instructions two.
+// Otherwise it uses crypto/sha256.
 package shabatch
 
 //go:generate go run ./asmgen -out compress_amd64.s -stubs compress_amd64.go -pkg shabatch

@@ -20,7 +20,10 @@ const (
 	chunkLength = 256
 )
 
-var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+var (
+	hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+	hasSHA    = cpu.X86.HasAVX2 && hasSHAInstructions()
+)
 
 func sumMessages(messages [][]byte, digests [][32]byte) {
 	for hasAVX512 && len(messages) >= minLaneCount {
@@ -29,7 +32,35 @@ func sumMessages(messages [][]byte, digests [][32]byte) {
 		messages = messages[count:]
 		digests = digests[count:]
 	}
+	if hasSHA && len(messages) >= 2 {
+		sumPairs(messages, digests)
+	} else {
+		sumSerially(messages, digests)
+	}
+}
+
+func sumPairs(messages [][]byte, digests [][32]byte) {
+	var padded [2][maxBlockCount * sha256.BlockSize]byte
+	for ; len(messages) >= 2; messages, digests = messages[2:], digests[2:] {
+		if max(countBlocks(messages[0]), countBlocks(messages[1])) > maxBlockCount {
+			sumSerially(messages[:2], digests)
+			continue
+		}
+		blockCounts := [2]uint32{padMessage(&padded[0], messages[0]), padMessage(&padded[1], messages[1])}
+		compressPair((*[2][32]byte)(digests), &padded, &blockCounts)
+	}
 	sumSerially(messages, digests)
+}
+
+// padMessage copies a message of at most maxBlockCount blocks to a lane, and returns the number of blocks.
+func padMessage(lane *[maxBlockCount * sha256.BlockSize]byte, message []byte) uint32 {
+	blockCount := countBlocks(message)
+	buffer := lane[:blockCount*sha256.BlockSize]
+	// The padding lies within the last block and the eight bytes before it.
+	*(*[sha256.BlockSize + 8]byte)(lane[max(0, len(buffer)-sha256.BlockSize-8):]) = [sha256.BlockSize + 8]byte{}
+	buffer[copy(buffer, message)] = 0x80
+	binary.BigEndian.PutUint64(buffer[len(buffer)-8:], 8*uint64(len(message)))
+	return uint32(blockCount)
 }
 
 // countBlocks includes the padding: the byte 0x80 and an eight-byte length.
@@ -71,14 +102,7 @@ func sumChunk(messages [][]byte, digests [][32]byte) {
 func sumGroup(messages [][]byte, digests [][32]byte, indexes []uint8, padded *[laneCount][maxBlockCount * sha256.BlockSize]byte) {
 	var blockCounts [laneCount]uint32
 	for lane, i := range indexes {
-		message := messages[i]
-		blockCount := countBlocks(messages[i])
-		buffer := padded[lane][:blockCount*sha256.BlockSize]
-		// The padding lies within the last block and the eight bytes before it.
-		*(*[sha256.BlockSize + 8]byte)(padded[lane][max(0, len(buffer)-sha256.BlockSize-8):]) = [sha256.BlockSize + 8]byte{}
-		buffer[copy(buffer, message)] = 0x80
-		binary.BigEndian.PutUint64(buffer[len(buffer)-8:], 8*uint64(len(message)))
-		blockCounts[lane] = uint32(blockCount)
+		blockCounts[lane] = padMessage(&padded[lane], messages[i])
 	}
 	var laneDigests [laneCount][32]byte
 	compressLanes(&laneDigests, padded, &blockCounts)

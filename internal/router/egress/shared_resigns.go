@@ -228,11 +228,11 @@ func (b *batch) appendReused() {
 	}
 }
 
-// countSignatures estimates the signatures that the batch needs, for background.Run.
-func (b *batch) countSignatures() int {
+// estimateWork returns the count for background.Run. A reused signature counts half, because its input and message are ready.
+func (b *batch) estimateWork() int {
 	count := len(b.signedRoutes) + len(b.items)
 	for _, shared := range b.reused {
-		count += len(shared.signatures)
+		count += len(shared.signatures) / 2
 	}
 	return count
 }

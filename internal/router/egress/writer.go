@@ -171,7 +171,7 @@ func (s *Sender) sendBulkBatch() {
 	dequeuedAt := time.Now()
 	if dequeued != nil {
 		dequeued.waitForReused()
-		background.Run(dequeued.countSignatures(), func() { write = dequeued.encode() })
+		background.Run(dequeued.estimateWork(), func() { write = dequeued.encode() })
 	}
 	s.releaseEncoder()
 	encodedAt := time.Now()

@@ -1,4 +1,4 @@
-// Command asmgen generates the sixteen-lane SHA-256 (FIPS 180-4) of package shabatch.
+// Command asmgen generates the sixteen-lane and two-lane SHA-256 (FIPS 180-4) of package shabatch.
 package main
 
 import (
@@ -84,6 +84,8 @@ func main() {
 	}
 	x86.VZEROUPPER()
 	x86.RET()
+	emitPair(roundConstants, byteSwap)
+	emitFeatureQuery()
 	x86.Generate()
 }
 
