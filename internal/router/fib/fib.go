@@ -25,6 +25,8 @@ const (
 
 	// requestsPerWrite is small enough for the errors of all requests to fit in a default socket buffer.
 	requestsPerWrite = 128
+	// A write ends once it has maxWriteSize bytes, because the kernel refuses one that exceeds the socket buffer.
+	maxWriteSize = 32 << 10
 )
 
 // Gateway is where the kernel sends the traffic of a route. The zero value means no route.
@@ -83,11 +85,10 @@ func (t *kernelTable) close() { _ = unix.Close(t.descriptor) }
 
 // writeRoutes replaces or removes each route atomically, and calls onRefused for those that the kernel refuses.
 func (t *kernelTable) writeRoutes(routes []routeRequest, onRefused func(index int, err error)) {
-	for start := 0; start < len(routes); start += requestsPerWrite {
-		end := min(start+requestsPerWrite, len(routes))
+	for start, end := 0, 0; start < len(routes); start = end {
 		t.requests = t.requests[:0]
-		for index := start; index < end; index++ {
-			t.appendRequest(&routes[index], uint32(index))
+		for ; end < min(start+requestsPerWrite, len(routes)) && len(t.requests) < maxWriteSize; end++ {
+			t.appendRequest(&routes[end], uint32(end))
 		}
 		_, err := unix.Write(t.descriptor, t.requests)
 		if err == nil {

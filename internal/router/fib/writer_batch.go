@@ -61,18 +61,30 @@ func (w *Writer) writeBatch(kernel *kernelTable) {
 	var lastErr error
 	var missing rib.Set
 	suspectGateways := map[Gateway]bool{}
-	w.tracker.monitor.writeRoutes(kernel, w.routes, func(position int, err error) {
-		refused = append(refused, w.indexes[position])
+	removeRoute := func(position int) {
 		removals = append(removals, routeRequest{prefix: w.routes[position].prefix})
-		lastErr = err
 		if gateway := w.routes[position].gateway; gateway.Address.IsValid() && !gateway.IsBlackhole {
 			suspectGateways[gateway] = true
 			missing.Add(w.indexes[position])
 		}
-		for _, gateway := range w.routes[position].equalGateways {
+	}
+	// A refused multipath route is replaced by the selected route alone, so that another route's gateway causes no loss.
+	var selectedRoutes []routeRequest
+	var selectedPositions []int
+	w.tracker.monitor.writeRoutes(kernel, w.routes, func(position int, err error) {
+		refused, lastErr = append(refused, w.indexes[position]), err
+		route := &w.routes[position]
+		if route.equalGateways == nil {
+			removeRoute(position)
+			return
+		}
+		selectedRoutes = append(selectedRoutes, routeRequest{prefix: route.prefix, gateway: route.gateway})
+		selectedPositions = append(selectedPositions, position)
+		for _, gateway := range route.equalGateways {
 			suspectGateways[gateway] = true
 		}
 	})
+	w.tracker.monitor.writeRoutes(kernel, selectedRoutes, func(number int, _ error) { removeRoute(selectedPositions[number]) })
 	// The route that a refused one should replace may depend on a revoked key.
 	w.tracker.monitor.writeRoutes(kernel, removals, func(int, error) {})
 	w.probeGateways(kernel, suspectGateways)
