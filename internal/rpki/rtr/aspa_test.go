@@ -68,6 +68,10 @@ func TestClientDowngradesToVersionOne(t *testing.T) {
 		"unsupported version": func(cache *scriptedPeer) {
 			require.NoError(t, cache.sendErrorReport(1, newError(CodeUnsupportedVersion, "version 1 only")))
 		},
+		"another error of version 1": func(cache *scriptedPeer) {
+			require.NoError(t, cache.sendErrorReport(1, newError(CodeUnexpectedVersion, "version 1 only")))
+		},
+		"no Error Report": func(cache *scriptedPeer) { require.NoError(t, cache.connection.Close()) },
 		"earlier ASPA PDU": func(cache *scriptedPeer) {
 			cache.addPDU(typeCacheResponse, 1)
 			cache.addPDU(typeASPA, 0, 1<<24|1, 64500, 64501) // flags, AFI and provider count; customer; provider
@@ -90,6 +94,22 @@ func TestClientDowngradesToVersionOne(t *testing.T) {
 		cache.expectPDUs()
 		require.Len(t, testutil.ReceiveValue(t, testTimeout, events.updates).Keys, 1, name)
 	}
+}
+
+func TestClientOffersTheLatestVersionToARestartedCache(t *testing.T) {
+	listener := openListener(t)
+	startClient(t, listener.Addr().String(), nil)
+	cache := acceptClient(t, listener, 1)
+	cache.expectPDUs(typeResetQuery)
+	cache.addResponse(1)
+	cache.expectPDUs()
+	require.NoError(t, cache.connection.Close())
+
+	cache = acceptClient(t, listener, 1)
+	require.EqualValues(t, 1, cache.expectPDUs(typeSerialQuery)[0].getVersion())
+	cache.addPDU(typeCacheReset, 0)
+	cache.expectPDUs()
+	require.EqualValues(t, latestVersion, acceptClient(t, listener, latestVersion).expectPDUs(typeResetQuery)[0].getVersion())
 }
 
 func FuzzASPAResponse(f *testing.F) {

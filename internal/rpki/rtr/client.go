@@ -152,24 +152,6 @@ func (c *Client) Run(ctx context.Context) {
 	}
 }
 
-// runHighestVersion runs a session, and another of a lower version after each that the cache does not support.
-func (c *Client) runHighestVersion(ctx context.Context) error {
-	for version := uint8(latestVersion); ; {
-		err := c.runSession(ctx, version)
-		report, isReport := errors.AsType[*Error](err)
-		switch {
-		case !isReport || version == 0:
-			return err
-		case report.Code == CodeUnsupportedVersion:
-			version = min(version-1, report.version)
-		case report.Code == CodeASPAProviderList && !report.Received && c.options.PlainTCP:
-			version = aspaVersion - 1 // Earlier revisions of version 2 have another ASPA PDU, and the cache's other data is still needed.
-		default:
-			return err
-		}
-	}
-}
-
 func (c *Client) runSession(ctx context.Context, version uint8) error {
 	credentials := c.options.Credentials
 	if !c.options.PlainTCP && credentials == nil {
@@ -202,11 +184,12 @@ func (c *Client) runSession(ctx context.Context, version uint8) error {
 		version = min(version, 1)
 	}
 	session := &clientSession{stream: transport, client: c, version: version}
+	session.hasInheritedVersion = c.options.PlainTCP && version < latestVersion && c.base != nil && c.base.Version == version
 	if session.extended {
 		group.Go(func() { cancel(session.sendReports(ctx, version)) })
 		group.Go(func() { cancel(session.sendRefreshRequests(ctx, version)) })
 	}
-	err = session.pollCache()
+	err = session.markUnansweredQuery(session.pollCache())
 	_ = session.sendErrorReport(session.version, err) // The session ends in either case.
 	cancel(err)
 	return context.Cause(ctx)

@@ -22,8 +22,10 @@ type clientSession struct {
 	client     *Client
 	version    uint8
 	negotiated bool
-	notified   bool // a Serial Notify has arrived after the latest query
-	probes     []api.Probe
+	// hasInheritedVersion is true until the first response of a session that continues a standard cache's serial in a lower version.
+	hasInheritedVersion bool
+	notified            bool // a Serial Notify has arrived after the latest query
+	probes              []api.Probe
 	// isSubscribed means that the cache sends revocation records instead of retired keys.
 	isSubscribed bool
 	// attestation is the latest one received. The cache omits it while the position is unchanged.
@@ -96,6 +98,9 @@ func (s *clientSession) queryCache() (*Update, error) {
 		return nil, err
 	case response.getType() == typeCacheReset && isIncremental:
 		s.client.base = nil
+		if s.hasInheritedVersion { // The cache may have been upgraded.
+			return nil, errVersionReset
+		}
 		return s.queryCache()
 	case response.getType() != typeCacheResponse:
 		return nil, newError(CodeCorruptData, "response starts with PDU type %d, expected Cache Response", response.getType())
@@ -103,6 +108,7 @@ func (s *clientSession) queryCache() (*Update, error) {
 		return nil, newError(CodeCorruptData, "response has session ID %d and version %d, expected %d and %d",
 			response.getField(), s.version, base.sessionID, base.Version)
 	}
+	s.hasInheritedVersion = false
 	result.sessionID = response.getField()
 	result.Version = s.version
 	return s.receiveTransfer(&transfer{result: result, base: base})

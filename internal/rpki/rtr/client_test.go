@@ -196,9 +196,14 @@ func (p *scriptedPeer) addResponse(serial uint32, changes ...keyChange) {
 }
 
 func TestTruncatedTransferChangesNothing(t *testing.T) {
+	checkTruncatedTransfer(t, 1)
+	checkTruncatedTransfer(t, latestVersion)
+}
+
+func checkTruncatedTransfer(t *testing.T, version uint8) {
 	listener := openListener(t)
 	_, events := startClient(t, listener.Addr().String(), nil)
-	cache := acceptClient(t, listener, latestVersion)
+	cache := acceptClient(t, listener, version)
 	cache.expectPDUs(typeResetQuery)
 	cache.addResponse(1, keyChange{Item: createKey(1)})
 	cache.addPDU(typeSerialNotify, 1, 2)
@@ -208,7 +213,7 @@ func TestTruncatedTransferChangesNothing(t *testing.T) {
 	cache.expectPDUs()
 	require.NoError(t, cache.connection.Close())
 
-	cache = acceptClient(t, listener, latestVersion)
+	cache = acceptClient(t, listener, version)
 	if serial := cache.expectPDUs(typeSerialQuery)[0].getSerial(); serial != 1 {
 		t.Errorf("query after reconnection has serial %d, expected 1", serial)
 	}
