@@ -50,7 +50,10 @@ publication, for two RSA signatures. When a quota refuses it, the earlier versio
 - **AS_SET is invalid,** as the draft says. That rejects the aggregates of networks that have published nothing, even at a router without any ASPA. Ignoring such paths
   would let a forger add a set. As one hop without an ASPA, the set gives the draft's result in five of its six examples; the sixth, a set at the origin, is `unknown`.
 - **RTR version 2 for every cache.** Programs from 2023 accept version 2 with another ASPA PDU, which would have ended the session and with it the ROAs. The client then uses version 1.
-  One cost remains: a cache that answers a version 2 query in version 1 gets a Reset Query after each reconnection.
+  Every connection at first offered version 2, so such a cache, and one that answers in version 1, sent everything again after each reconnection. One that closes the
+  connection without an Error Report, as RFC 8210 permits, was never used. The version now stays with the serial, and a Cache Reset starts the negotiation again.
+- **Every route from a route server goes upstream.** A server that also gives transit is on those paths, and its clients rejected them. The check before a change
+  likewise skipped such a server, and the sessions of mutual transit.
 
 ## The planner
 

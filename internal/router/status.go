@@ -106,8 +106,8 @@ func (p *peer) readStatus(tx *rib.ReadTx, retiredCount int, fresh bool) api.Peer
 	history := p.sessions.Load()
 	status := api.Peer{
 		Name: p.config.Name, Address: p.config.Address, ASN: p.config.ASN, Role: p.config.Role, State: "idle",
-		RouteServer: p.config.RouteServer,
-		BGPsec:      history.link.receivesBGPsec(), EstablishedCount: history.establishedCount, RouteServerClient: p.config.RouteServerClient,
+		RouteServer: p.config.RouteServer, RouteServerClient: p.config.RouteServerClient, SkipRoleCheck: p.config.SkipRoleCheck,
+		BGPsec: history.link.receivesBGPsec(), EstablishedCount: history.establishedCount,
 		UpdatesReceived: p.receiver.GetUpdateCount(), PrefixesSent: history.sentCount, MaxPrefixes: p.receiver.GetPrefixLimit(),
 		Received: summarizeReceived(tx.GetCounts(p.receiver.Source()).States, retiredCount, fresh),
 	}

@@ -53,11 +53,19 @@ func (h *hostLog) assessASPAChange(
 	}
 	for _, session := range known {
 		if session.Customer == next.Customer && isDropped(session.Provider) {
-			result.Risks = append(result.Risks, fmt.Sprintf("other networks would reject the %d routes that router %s advertises to its provider "+
-				"AS%d (peer %s)", session.AdvertisedCount, session.Router, session.Provider, session.Peer))
+			result.Risks = append(result.Risks, describeOmittedSession(session))
 		}
 	}
 	return result
+}
+
+func describeOmittedSession(session api.ProviderSession) string {
+	rejection := fmt.Sprintf("other networks would reject the %d routes that router %s advertises to", session.AdvertisedCount, session.Router)
+	if session.AmbiguousSetting != "" {
+		return fmt.Sprintf("%s AS%d (peer %s, which has %s) if that network gives transit",
+			rejection, session.Provider, session.Peer, session.AmbiguousSetting)
+	}
+	return fmt.Sprintf("%s its provider AS%d (peer %s)", rejection, session.Provider, session.Peer)
 }
 
 // fetchPeers calls the router at its address in the host's file, and then at the enrolled one.

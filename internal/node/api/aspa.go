@@ -48,15 +48,23 @@ type ProviderSession struct {
 	Provider        uint32 `json:"provider"`
 	Peer            string `json:"peer"`
 	AdvertisedCount int    `json:"advertised_count"`
+	// AmbiguousSetting names the peer's setting because of which it may not need to be listed.
+	AmbiguousSetting string `json:"ambiguous_setting,omitempty"`
 }
 
-// ListProviderSessions returns the sessions among peers whose ASN an ASPA must list. A transparent route server is not on
-// any path, and a peer that an operator has shut down gets no routes.
+// ListProviderSessions returns the sessions among peers that can give transit. A peer that an operator has shut down gets no routes.
 func ListProviderSessions(router string, customer uint32, peers []Peer) (sessions []ProviderSession) {
 	for _, peer := range peers {
-		if peer.Role == "provider" && !peer.RouteServer && !peer.ShutDown {
-			sessions = append(sessions, ProviderSession{router, customer, peer.ASN, peer.Name, peer.AdvertisedCount})
+		session := ProviderSession{Router: router, Customer: customer, Provider: peer.ASN, Peer: peer.Name, AdvertisedCount: peer.AdvertisedCount}
+		switch isProvider := peer.Role == "provider"; {
+		case peer.ShutDown, peer.ASN == customer, !isProvider && (!peer.SkipRoleCheck || peer.RouteServer || peer.RouteServerClient):
+			continue
+		case peer.RouteServer: // It is on no path if it only serves routes.
+			session.AmbiguousSetting = "route_server"
+		case !isProvider: // The other side may take the router for its customer, as in mutual transit.
+			session.AmbiguousSetting = "skip_role_check"
 		}
+		sessions = append(sessions, session)
 	}
 	return sessions
 }

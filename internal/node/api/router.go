@@ -167,8 +167,9 @@ type Peer struct {
 	// Packed means that the peer takes packed routes. UnconvertibleCount counts those that a BGPsec peer without it has unsigned.
 	Packed             bool `json:"packed"`
 	UnconvertibleCount int  `json:"unconvertible_count,omitempty"`
-	// RouteServerClient is the setting route_server_client.
+	// RouteServerClient and SkipRoleCheck are the settings of those names.
 	RouteServerClient bool `json:"route_server_client,omitempty"`
+	SkipRoleCheck     bool `json:"skip_role_check,omitempty"`
 	// MaxPrefixes is the setting max_prefixes, or zero for no limit.
 	MaxPrefixes uint32 `json:"max_prefixes,omitempty"`
 	// ShutDown and Draining are set by a PeerCommand.

@@ -15,8 +15,10 @@ const typicalPathLength = 16
 func (n *Neighbor) isExternal() bool { return n.Role != RoleInternal && n.Role != RoleImported }
 
 // getASPADirection returns the algorithm that accepts more paths unless the relationship is known to exclude them.
-func (n *Neighbor) getASPADirection() aspa.Direction {
-	if !n.IsRouteServer && !n.IsRouteServerClient && (n.Role == RoleProvider || n.SkipsRoleCheck || !n.isExternal()) {
+// A route server that is on the path has exported the route under its role.
+func (n *Neighbor) getASPADirection(hops []uint32) aspa.Direction {
+	isTransparent := n.IsRouteServer && (len(hops) == 0 || hops[0] != n.ASN)
+	if !isTransparent && !n.IsRouteServerClient && (n.Role == RoleProvider || n.SkipsRoleCheck || !n.isExternal()) {
 		return aspa.Downstream
 	}
 	return aspa.Upstream
@@ -41,7 +43,7 @@ func (n *Neighbor) verifyHops(hops []uint32, aspas *aspa.Table) aspa.State {
 	if len(hops) == 0 && !n.isExternal() {
 		return aspa.Valid
 	}
-	return aspas.VerifyPath(hops, n.getASPADirection())
+	return aspas.VerifyPath(hops, n.getASPADirection(hops))
 }
 
 // MatchASPAs completes the result of Match.

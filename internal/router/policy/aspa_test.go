@@ -17,6 +17,8 @@ func TestRoleSelectsTheASPAAlgorithm(t *testing.T) {
 		{Role: RolePeer}:                          {ReasonASPAInvalid, ReasonASPAInvalid},
 		{Role: RoleProvider, IsRouteServer: true}: {ReasonASPAInvalid, ReasonASPAInvalid},
 		{Role: RolePeer, IsRouteServerClient: true, SkipsRoleCheck: true}: {ReasonASPAInvalid, ReasonASPAInvalid},
+		{Role: RoleProvider, IsRouteServer: true, ASN: 2}:                 {ReasonAccepted, ReasonASPAInvalid}, // The server gives transit.
+		{Role: RolePeer, IsRouteServer: true, ASN: 2}:                     {ReasonASPAInvalid, ReasonASPAInvalid},
 		{Role: RoleProvider}:                       {ReasonAccepted, ReasonASPAInvalid},
 		{Role: RoleCustomer, SkipsRoleCheck: true}: {ReasonAccepted, ReasonASPAInvalid},
 		{Role: RoleInternal}:                       {ReasonAccepted, ReasonAccepted},
