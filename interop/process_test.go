@@ -36,6 +36,7 @@ const (
 	programDumpcap    = "usr/bin/dumpcap"
 	programTshark     = "usr/bin/tshark"
 	programOpenSSL    = "usr/bin/openssl"
+	programBMPStation = "usr/sbin/pmbmpd"
 	programIP         = "bin/ip"
 )
 

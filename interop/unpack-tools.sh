@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-programs=(bird2 frr rpki-client fort-validator stayrtr rtr-tools tshark wireshark-common openssl iproute2)
+programs=(bird2 frr rpki-client fort-validator stayrtr rtr-tools tshark wireshark-common openssl iproute2 pmacct)
 output_directory=$PWD/.tools/interop
 if [[ -f $output_directory/packages && $(<"$output_directory/packages") == "${programs[*]}" ]]; then
 	exit 0

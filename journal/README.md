@@ -93,6 +93,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [retained-origins](retained-origins.md) | The delta that revokes a member also publishes its last ROAs | No covered prefix is lost |
 | [member-revocation](member-revocation.md) | A revocation names the network, and reaches nodes through the repository | It works after a restore, and cuts the member's control |
 | [key-custody](key-custody.md) | A key file may hold a reference to a key in a token or a TPM | Copies, backups and standbys need no second procedure |
+| [border-features](border-features.md) | Multipath shares selection's code; BMP encodes changed prefixes from the table | A slow station delays no route |
 | [ca-key-replacement](ca-key-replacement.md) | New CA keys are derived, and old keys certify new ones | Standbys and old backups have the key; no route changes |
 | [tls-identity](tls-identity.md) | One root, and a name-constrained intermediate per member | Members issue their own credentials and cannot act as another |
 | [tls-renewal](tls-renewal.md) | A renewal keeps the key and the issue time, and travels through the replicas | No setting, no secret on the wire, and every revocation covers it |

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
+	"net/netip"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/host"
@@ -17,6 +19,8 @@ type handshake struct {
 	connection    host.Conn
 	isInbound     bool
 	local, remote openMessage
+	// remoteBody is the body of remote as it was received.
+	remoteBody []byte
 	// offer is what local was created from.
 	offer offer
 	// interfaceIndex is 0 unless the peer's address is IPv6 link-local.
@@ -65,6 +69,7 @@ func (h *handshake) readOpen() error {
 	body, err := h.readBody(TypeOpen, subcodeUnexpectedInOpenSent)
 	if err == nil {
 		h.remote, err = parseOpen(body)
+		h.remoteBody = body
 	}
 	return err
 }
@@ -93,11 +98,27 @@ func (h *handshake) exchangeKeepalives() error {
 	return err
 }
 
+// Opening describes how a session began.
+type Opening struct {
+	LocalAddress           netip.AddrPort
+	RemotePort             uint16
+	SentOpen, ReceivedOpen []byte
+}
+
+func (h *handshake) describeOpening() Opening {
+	local, _ := h.connection.LocalAddr().(*net.TCPAddr)
+	remote, _ := h.connection.RemoteAddr().(*net.TCPAddr)
+	return Opening{
+		LocalAddress: netip.AddrPortFrom(getHostAddress(local), local.AddrPort().Port()), RemotePort: remote.AddrPort().Port(),
+		SentOpen: h.local.appendMessage(nil), ReceivedOpen: AppendMessage(nil, TypeOpen, h.remoteBody),
+	}
+}
+
 // closeConnection abandons the handshake. The send buffer is almost empty, so
 // writing the NOTIFICATION for reason does not block.
 func (h *handshake) closeConnection(reason error) {
 	if notification := findOutgoingNotification(reason); notification != nil {
-		_, _ = h.connection.Write(notification.appendMessage(nil))
+		_, _ = h.connection.Write(notification.AppendMessage(nil))
 	}
 	_ = h.connection.Close()
 }

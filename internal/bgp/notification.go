@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
+	"syscall"
 )
 
 // NOTIFICATION error codes of RFC 4271 and RFC 9687.
@@ -109,7 +111,8 @@ func parseNotification(body []byte) *Notification {
 	return &Notification{Code: body[0], Subcode: body[1], Data: bytes.Clone(body[2:]), Received: true}
 }
 
-func (n *Notification) appendMessage(dst []byte) []byte {
+// AppendMessage appends the NOTIFICATION with its header.
+func (n *Notification) AppendMessage(dst []byte) []byte {
 	data := n.Data[:min(len(n.Data), maxBodyLength-2)]
 	return AppendMessage(dst, TypeNotification, append([]byte{n.Code, n.Subcode}, data...))
 }
@@ -160,6 +163,12 @@ func findOutgoingNotification(err error) *Notification {
 func AllowsGracefulRestart(err error) bool {
 	_, isNotification := errors.AsType[*Notification](err)
 	return !isNotification || isCollision(err)
+}
+
+// IsConnectionLoss reports whether a session ended with err because its peer or the network ended the connection.
+func IsConnectionLoss(err error) bool {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 func isCollision(err error) bool {

@@ -79,12 +79,12 @@ func TestParseRouteRefresh(t *testing.T) {
 // FuzzSplitMessage covers framing, OPEN, NOTIFICATION and ROUTE-REFRESH.
 func FuzzSplitMessage(f *testing.F) {
 	f.Add(fullOpen.appendMessage(nil))
-	f.Add(newNotification(CodeCease, CeaseAdministrativeReset, "").appendMessage(nil))
+	f.Add(newNotification(CodeCease, CeaseAdministrativeReset, "").AppendMessage(nil))
 	f.Add(appendMarkerMessage(nil, safiMarker))
 	extended := fullOpen
 	extended.capabilities.Role, extended.capabilities.ExtendedMessage = RolePeer, true
 	f.Add(extended.appendMessage(nil))
-	f.Add(newAdministrativeCease(CeaseAdministrativeShutdown, "text").appendMessage(nil))
+	f.Add(newAdministrativeCease(CeaseAdministrativeShutdown, "text").AppendMessage(nil))
 	f.Add(AppendExtension(nil, SubtypeMissingKeys, []byte{1}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		message, length, _ := SplitMessage(stream)
@@ -100,7 +100,7 @@ func FuzzSplitMessage(f *testing.F) {
 			// The encoder truncates the data of an extended message.
 			expected := AppendMessage(nil, TypeNotification, message.Body[:min(len(message.Body), maxBodyLength)])
 			notification := parseNotification(message.Body)
-			if notification.Error() == "" || !bytes.Equal(notification.appendMessage(nil), expected) {
+			if notification.Error() == "" || !bytes.Equal(notification.AppendMessage(nil), expected) {
 				t.Fatalf("%v does not encode to its input", notification)
 			}
 		}

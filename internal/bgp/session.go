@@ -36,6 +36,7 @@ type Session struct {
 	AcceptsRefresh bool
 	// HoldTime is the negotiated value. Zero disables keepalives.
 	HoldTime time.Duration
+	Opening  Opening
 
 	connection   host.Conn
 	socket       syscall.RawConn
@@ -75,6 +76,7 @@ func startSession(h *handshake, sendHoldTime time.Duration) (*Session, error) {
 		Features:       h.local.capabilities.Features & h.remote.capabilities.Features,
 		AcceptsRefresh: h.remote.hasRouteRefresh,
 		HoldTime:       min(h.local.holdTime, h.remote.holdTime),
+		Opening:        h.describeOpening(),
 		connection:     h.connection,
 		socket:         socket,
 		sendHoldTime:   sendHoldTime,

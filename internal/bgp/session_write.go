@@ -225,7 +225,7 @@ func (s *Session) runControlWriter() {
 			s.writeControl(nil)
 		case <-s.done:
 			if notification := findOutgoingNotification(s.err); notification != nil {
-				s.writeControl(notification.appendMessage(nil))
+				s.writeControl(notification.AppendMessage(nil))
 				_ = s.connection.CloseWrite()
 			}
 			return

@@ -27,6 +27,7 @@ func (r *router) registerAPI() {
 	mux.HandleFunc("GET "+api.PathTableMRT, httpapi.AllowRead, r.handleMRTExport)
 	mux.HandleFunc("POST "+api.PathTableMRT, operators, r.handleMRTImport)
 	mux.HandleFunc("GET "+api.PathPeerRoutes, httpapi.AllowRead, r.handlePeerRoutes)
+	mux.HandleFunc("GET "+api.PathRouteSearch, httpapi.AllowRead, r.handleRouteSearch)
 	httpapi.HandleJSON(mux, "POST "+api.PathPeerCommand, operators, r.handlePeerCommand)
 	httpapi.HandleJSON(mux, "POST "+api.PathOriginate, operators, r.handleOriginate)
 	httpapi.HandleQuery(mux, "POST "+api.PathRecordAll, operators, func(*http.Request) (struct{}, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp/packed"
@@ -13,6 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/router/fib"
 	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/station"
 	"pathseal.example/pathseal/internal/router/view"
 )
 
@@ -75,6 +77,7 @@ type Config struct {
 	Transitions TransitionsConfig         `toml:"transitions,omitempty"`
 	Caches      []view.CacheConfig        `toml:"cache,omitempty"`
 	ROASources  []view.ROASourceConfig    `toml:"roa_source,omitempty"`
+	BMPStations []station.Config          `toml:"bmp_station,omitempty"`
 	PrefixLists []policy.PrefixListConfig `toml:"prefix_list,omitempty" config:"included"`
 	Policies    []policy.Config           `toml:"policy,omitempty" config:"included"`
 	PeerGroups  []PeerConfig              `toml:"peer_group,omitempty" config:"included"`
@@ -148,7 +151,7 @@ func (c *Config) Validate() error {
 		}
 	}
 	return cmp.Or(c.Common.Validate(), daemon.ValidateAddress("listen", c.Listen), c.CheckDistinctListeners(c.Listen),
-		c.validateTimers(), c.validateCaches(), c.validateCAs(), c.validatePeers())
+		c.validateTimers(), c.validateCaches(), c.validateStations(), c.validateCAs(), c.validatePeers())
 }
 
 // getMaxSetSize returns 0 for the BGPsec format.
@@ -207,6 +210,21 @@ func (c *Config) capTimer(name string, value *config.Duration, limit time.Durati
 
 // ListWarnings describes the settings that Validate has adjusted.
 func (c *Config) ListWarnings() []string { return c.warnings }
+
+func (c *Config) validateStations() error {
+	for index, settings := range c.BMPStations {
+		err := settings.Validate()
+		if slices.ContainsFunc(c.BMPStations[:index], func(other station.Config) bool { return other.Address == settings.Address }) {
+			err = fmt.Errorf("bmp_station %s is listed twice", settings.Address)
+		} else if index == station.MaxCount {
+			err = fmt.Errorf("%d bmp_station tables exceed the limit of %d", len(c.BMPStations), station.MaxCount)
+		}
+		if err != nil {
+			return config.AtIndex(err, "bmp_station", index)
+		}
+	}
+	return nil
+}
 
 func (c *Config) validateCaches() error {
 	for index, source := range c.ROASources {

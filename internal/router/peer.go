@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/station"
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
@@ -244,6 +245,9 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 		started = &link{peer: p, session: session, sender: sender, ended: make(chan struct{}),
 			relay: p.newLinkRelay(session), missingKeys: newMissingKeyExchange()}
 		p.receiver.ExpectTable(session)
+		r.stations.AddSession(tx, &station.Session{
+			Session: session, ASN: p.config.ASN, Source: p.receiver.Source(), AwaitsTable: p.receiver.AwaitsEndOfRIB,
+		})
 		history := *p.sessions.Load()
 		history.link = started
 		history.establishedAt = tx.Now()
@@ -274,6 +278,7 @@ func (p *peer) endSession(ended *link) {
 		history.sentCount += ended.sender.GetStatus(&tx.ReadTx).SentCount
 		p.sessions.Store(&history)
 		r.egress.RemoveSender(tx, ended.sender)
+		r.stations.RemoveSession(tx, p.receiver.Source())
 		if !isStopping {
 			event := p.getSessionEvent()
 			event.Reason = ended.session.Err().Error()

@@ -28,13 +28,12 @@ type peerRouteQuery struct {
 
 	attributes policy.Attributes
 	outgoing   policy.Outgoing
-	row        peerRouteRow
 	encoder    peerRouteEncoder
 }
 
 func (r *router) parsePeerRouteQuery(request *http.Request) (query *peerRouteQuery, err error) {
 	values := request.URL.Query()
-	query = &peerRouteQuery{kind: values.Get("kind"), encoder: peerRouteEncoder{quotedReasons: map[string][]byte{}}}
+	query = &peerRouteQuery{kind: values.Get("kind")}
 	if !slices.Contains([]string{api.PeerRoutesReceived, api.PeerRoutesRejected, api.PeerRoutesAdvertised}, query.kind) {
 		return nil, httpapi.Errorf(http.StatusBadRequest, "kind %.80q is invalid: expected received, rejected or advertised", query.kind)
 	}
@@ -48,7 +47,6 @@ func (r *router) parsePeerRouteQuery(request *http.Request) (query *peerRouteQue
 	return query, err
 }
 
-// handlePeerRoutes writes between transactions, so a slow client delays nothing else.
 func (r *router) handlePeerRoutes(writer http.ResponseWriter, request *http.Request) {
 	query, err := r.parsePeerRouteQuery(request)
 	if err != nil {
@@ -56,25 +54,36 @@ func (r *router) handlePeerRoutes(writer http.ResponseWriter, request *http.Requ
 		return
 	}
 	query.findSender()
+	r.streamRoutes(writer, &query.encoder, query.isListed, query.addRoute, func() { query.addDefaultRoutes(bgp.IPv6) })
+}
+
+// streamRoutes writes the rows that addRows and then addLastRows give to encoder. It writes between transactions,
+// so a slow client delays nothing else.
+func (r *router) streamRoutes(
+	writer http.ResponseWriter, encoder *peerRouteEncoder,
+	isListed func(*rib.ReadTx, rib.Index) bool, addRows func(*rib.ReadTx, rib.Index), addLastRows func(),
+) {
 	writer.Header().Set("Content-Type", "application/jsonl")
 	writeRows := func() error {
-		_, err := writer.Write(query.encoder.buffer)
-		query.encoder.buffer = query.encoder.buffer[:0]
+		_, err := writer.Write(encoder.buffer)
+		encoder.buffer = encoder.buffer[:0]
 		return err
 	}
-	err = r.table.ScanSorted(query.isListed, query.addRoute, writeRows)
-	query.addDefaultRoutes(bgp.IPv6)
+	err := r.table.ScanSorted(isListed, addRows, writeRows)
+	addLastRows()
 	if err != nil || writeRows() != nil {
 		panic(http.ErrAbortHandler) // A truncated list must not look complete.
 	}
 }
 
+// isWithin is true for an invalid covering prefix.
+func isWithin(prefix bgp.Prefix, covering netip.Prefix) bool {
+	return !covering.IsValid() || int(prefix.Bits) >= covering.Bits() && covering.Contains(prefix.Netip().Addr())
+}
+
 func (q *peerRouteQuery) isListed(tx *rib.ReadTx, index rib.Index) bool {
-	if q.within.IsValid() {
-		prefix := tx.GetPrefix(index)
-		if int(prefix.Bits) < q.within.Bits() || !q.within.Contains(prefix.Netip().Addr()) {
-			return false
-		}
+	if q.within.IsValid() && !isWithin(tx.GetPrefix(index), q.within) {
+		return false
 	}
 	if q.kind == api.PeerRoutesAdvertised {
 		return q.sender != nil && q.sender.IsAdvertised(tx, index) && tx.GetBest(index).Source != nil
@@ -90,18 +99,10 @@ func (q *peerRouteQuery) addRoute(tx *rib.ReadTx, index rib.Index) {
 		return
 	}
 	route := tx.GetLatest(q.peer.receiver.Source(), index)
-	received := &q.attributes
-	tx.LoadReceived(route.Path, received)
-	q.row = peerRouteRow{
-		prefix: tx.GetPrefix(index).Netip(), state: q.peer.router.formatRouteState(tx.GetLabel(route)), isBest: route.IsBest,
-		reason: describeRejection(tx, route, q.peer), nextHop: received.NextHop.GetAddress(), asns: received.AppendASNs(q.row.asns[:0]),
-		Attributes: bgp.Attributes{
-			HasMED: received.Flags&policy.FlagMED != 0, MED: received.MED,
-			HasLocalPref: received.Flags&policy.FlagLocalPref != 0, LocalPref: received.LocalPref,
-			OnlyToCustomer: received.OnlyToCustomer, Transitive: received.Transitive,
-		},
-	}
-	q.encoder.appendRow(&q.row)
+	tx.LoadReceived(route.Path, &q.attributes)
+	row := q.encoder.prepareRow(tx.GetPrefix(index), &q.attributes)
+	row.state, row.isBest, row.reason = q.peer.router.formatRouteState(tx.GetLabel(route)), route.IsBest, describeRejection(tx, route, q.peer)
+	q.encoder.appendRow(row)
 }
 
 func (q *peerRouteQuery) addAdvertised(tx *rib.ReadTx, index rib.Index) {
@@ -158,18 +159,18 @@ func (q *peerRouteQuery) addDefaultRoutes(lastFamily bgp.Family) {
 
 // addOutgoing encodes q.outgoing with the path of q.attributes.
 func (q *peerRouteQuery) addOutgoing(prefix bgp.Prefix, state string, isBest bool) {
-	asns := q.row.asns[:0]
+	asns := q.encoder.row.asns[:0]
 	for range q.outgoing.PCount {
 		asns = append(asns, q.peer.router.config.ASN)
 	}
 	for range q.outgoing.NeighborPrependCount {
 		asns = append(asns, q.attributes.NeighborASN)
 	}
-	q.row = peerRouteRow{
+	q.encoder.row = peerRouteRow{
 		Attributes: q.outgoing.Attributes, prefix: prefix.Netip(), state: state, isBest: isBest,
 		nextHop: q.outgoing.NextHop, asns: q.attributes.AppendASNs(asns),
 	}
-	q.encoder.appendRow(&q.row)
+	q.encoder.appendRow(&q.encoder.row)
 }
 
 // describeRejection says why a route from sender takes no part in selection, or returns "". sender

@@ -6,23 +6,38 @@ import (
 	"strconv"
 
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/router/policy"
 )
 
 // peerRouteRow is an api.PeerRoute whose attributes are in wire form.
 type peerRouteRow struct {
 	bgp.Attributes
-	prefix        netip.Prefix
-	state, reason string
-	isBest        bool
-	nextHop       netip.Addr
-	asns          []uint32
+	prefix              netip.Prefix
+	state, reason, peer string
+	isBest              bool
+	nextHop             netip.Addr
+	asns                []uint32
 }
 
 // peerRouteEncoder writes rows as lines of JSON. Unlike encoding/json, it allocates nothing for a row.
 type peerRouteEncoder struct {
 	buffer []byte
-	// quotedReasons holds the JSON string of each reason so far.
-	quotedReasons map[string][]byte
+	row    peerRouteRow
+	// quotedTexts holds the JSON string of each reason and peer so far.
+	quotedTexts map[string][]byte
+}
+
+// prepareRow returns e.row with the given prefix and attributes, and nothing else.
+func (e *peerRouteEncoder) prepareRow(prefix bgp.Prefix, attributes *policy.Attributes) *peerRouteRow {
+	e.row = peerRouteRow{
+		prefix: prefix.Netip(), nextHop: attributes.NextHop.GetAddress(), asns: attributes.AppendASNs(e.row.asns[:0]),
+		Attributes: bgp.Attributes{
+			HasMED: attributes.Flags&policy.FlagMED != 0, MED: attributes.MED,
+			HasLocalPref: attributes.Flags&policy.FlagLocalPref != 0, LocalPref: attributes.LocalPref,
+			OnlyToCustomer: attributes.OnlyToCustomer, Transitive: attributes.Transitive,
+		},
+	}
+	return &e.row
 }
 
 func (e *peerRouteEncoder) appendRow(row *peerRouteRow) {
@@ -30,7 +45,10 @@ func (e *peerRouteEncoder) appendRow(row *peerRouteRow) {
 	line = append(append(line, `","state":"`...), row.state...)
 	line = append(line, '"')
 	if row.reason != "" {
-		line = append(append(line, `,"reason":`...), e.quoteReason(row.reason)...)
+		line = append(append(line, `,"reason":`...), e.quoteText(row.reason)...)
+	}
+	if row.peer != "" {
+		line = append(append(line, `,"peer":`...), e.quoteText(row.peer)...)
 	}
 	line = strconv.AppendBool(append(line, `,"best":`...), row.isBest)
 	line = row.nextHop.WithZone("").AppendTo(append(line, `,"next_hop":"`...))
@@ -60,9 +78,12 @@ func appendOptionalNumber(line []byte, key string, value uint32, isPresent bool)
 	return strconv.AppendUint(append(line, key...), uint64(value), 10)
 }
 
-func (e *peerRouteEncoder) quoteReason(reason string) []byte {
-	if e.quotedReasons[reason] == nil {
-		e.quotedReasons[reason], _ = json.Marshal(reason) // Every string can be encoded.
+func (e *peerRouteEncoder) quoteText(text string) []byte {
+	if e.quotedTexts == nil {
+		e.quotedTexts = map[string][]byte{}
 	}
-	return e.quotedReasons[reason]
+	if e.quotedTexts[text] == nil {
+		e.quotedTexts[text], _ = json.Marshal(text) // Every string can be encoded.
+	}
+	return e.quotedTexts[text]
 }

@@ -16,7 +16,15 @@ import (
 
 // listPeerRoutes also requires each line to be what encoding/json gives for the route.
 func (h *harness) listPeerRoutes(kind, peer string) (routes []api.PeerRoute, prefixes []string) {
-	body, err := h.operator.Stream(h.t.Context(), http.MethodGet, h.config.APIListen+api.PathPeerRoutes+"?kind="+kind+"&peer="+peer, nil)
+	routes = h.fetchRouteList(api.PathPeerRoutes + "?kind=" + kind + "&peer=" + peer)
+	for _, route := range routes {
+		prefixes = append(prefixes, route.Prefix.String())
+	}
+	return routes, prefixes
+}
+
+func (h *harness) fetchRouteList(path string) (routes []api.PeerRoute) {
+	body, err := h.operator.Stream(h.t.Context(), http.MethodGet, h.config.APIListen+path, nil)
 	require.NoError(h.t, err)
 	defer func() { _ = body.Close() }()
 	scanner := bufio.NewScanner(body)
@@ -27,10 +35,9 @@ func (h *harness) listPeerRoutes(kind, peer string) (routes []api.PeerRoute, pre
 		require.NoError(h.t, err)
 		require.Equal(h.t, string(encoded), scanner.Text())
 		routes = append(routes, route)
-		prefixes = append(prefixes, route.Prefix.String())
 	}
 	require.NoError(h.t, scanner.Err())
-	return routes, prefixes
+	return routes
 }
 
 func TestRouterListsAPeersRoutesInPrefixOrder(t *testing.T) {

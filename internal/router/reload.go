@@ -144,6 +144,7 @@ func (r *router) applyConfig(next *loadedConfig) error {
 		r.applyKeyChange()
 	}
 	r.caDialer.SetAddresses(next.CAs)
+	r.stations.SetStations(r.lifetime, next.BMPStations)
 	r.egress.SetBatchSignatures(next.BatchSignatures)
 	r.egress.SetMaxSetSize(next.getMaxSetSize())
 	if err := r.peerStates.followRenames(next.Peers); err != nil {

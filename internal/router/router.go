@@ -36,6 +36,7 @@ import (
 	"pathseal.example/pathseal/internal/router/relay/tunnel"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/signer"
+	"pathseal.example/pathseal/internal/router/station"
 	"pathseal.example/pathseal/internal/router/transition"
 	"pathseal.example/pathseal/internal/router/view"
 )
@@ -67,6 +68,7 @@ type router struct {
 	viewClient      *view.Client
 	relay           *tunnel.Service
 	caDialer        *reverse.Dialer
+	stations        *station.Monitor
 	views           *viewApplier
 	signing         *signingController
 	peers           peerSet
@@ -120,6 +122,7 @@ func Run(ctx context.Context, configPath string) error {
 	if err := r.openFiles(); err != nil {
 		return err
 	}
+	defer r.stations.Close()
 	if err := r.applyConfig(loaded); err != nil {
 		return err
 	}
@@ -148,6 +151,7 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 		advertising: make(chan struct{}), endOfRIBGates: endOfRIBGates{byLink: map[*link]chan struct{}{}}, signals: newSignals(),
 		relay: tunnel.NewService(config.ASN), viewWaitEnded: make(chan struct{}), caDialer: newCADialer(process, config),
 	}
+	r.stations = station.NewMonitor(r.table, r.logger, process.Alarms, process.Name)
 	r.viewClient = view.NewClient(view.Options{
 		Caches: config.Caches, ROASources: config.ROASources, NeedsKeys: config.BGPsec, StartedAt: clock.Now(),
 		Cycle: config.Cycle.Duration(), Credentials: process.Credentials, DataDirectory: config.DataDirectory.String(), Logger: r.logger,

@@ -24,6 +24,9 @@ type PeerCommand struct {
 	Message string `json:"message,omitempty"`
 }
 
+// PathRouteSearch lists usable routes like PathPeerRoutes: GET ?as_path=&as_path_contains=&community=&path_state=&best=true&within=.
+const PathRouteSearch = "/v1/routes/search"
+
 // The kinds of PathPeerRoutes.
 const (
 	PeerRoutesReceived   = "received"
@@ -35,8 +38,10 @@ const (
 type PeerRoute struct {
 	Prefix netip.Prefix `json:"prefix"`
 	// State is as in Route. Reason says why a received route takes no part in selection.
-	State          string     `json:"state"`
-	Reason         string     `json:"reason,omitempty"`
+	State  string `json:"state"`
+	Reason string `json:"reason,omitempty"`
+	// Peer is set only by PathRouteSearch.
+	Peer           string     `json:"peer,omitempty"`
 	Best           bool       `json:"best"`
 	NextHop        netip.Addr `json:"next_hop"`
 	ASPath         []uint32   `json:"as_path"`

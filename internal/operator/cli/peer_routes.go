@@ -26,25 +26,35 @@ const (
 func newPeerRoutesCommand(kind, summary string) *cobra.Command {
 	listRoutes := func(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
 		query := url.Values{"kind": {kind}, "peer": arguments[:1], "within": arguments[1:]}
-		stream, err := router.OpenStream(command.Context(), api.PathPeerRoutes+"?"+query.Encode())
-		if err != nil {
-			return err
-		}
-		defer func() { _ = stream.Close() }()
-		printRoutes := printPeerRoutesAsText
-		if isJSON(command) {
-			printRoutes = printPeerRoutesAsJSON
-		}
-		output := bufio.NewWriterSize(command.OutOrStdout(), streamBufferBytes)
-		err = printRoutes(output, stream)
-		if err := cmp.Or(err, output.Flush()); err != nil {
-			return fmt.Errorf("the list of routes from %s is incomplete: %w", router, err)
-		}
-		return nil
+		return printRouteList(command, router, api.PathPeerRoutes+"?"+query.Encode(), headingReason)
 	}
 	command := newRouterQueryCommand(kind+" ROUTER PEER [COVERING_PREFIX]", summary, 2, listRoutes)
 	command.Args = cobra.RangeArgs(2, 3)
 	return command
+}
+
+// routeHeading is that of the last column, which has the reason or the peer.
+type routeHeading string
+
+const headingReason, headingPeer routeHeading = "REASON", "PEER"
+
+// printRouteList prints the api.PeerRoute lines at path.
+func printRouteList(command *cobra.Command, router *fleet.Endpoint, path string, lastHeading routeHeading) error {
+	stream, err := router.OpenStream(command.Context(), path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	printRoutes := lastHeading.printRoutesAsText
+	if isJSON(command) {
+		printRoutes = printPeerRoutesAsJSON
+	}
+	output := bufio.NewWriterSize(command.OutOrStdout(), streamBufferBytes)
+	err = printRoutes(output, stream)
+	if err := cmp.Or(err, output.Flush()); err != nil {
+		return fmt.Errorf("the list of routes from %s is incomplete: %w", router, err)
+	}
+	return nil
 }
 
 // scanRouteLines calls visit with the JSON of each api.PeerRoute in stream.
@@ -77,8 +87,8 @@ func printPeerRoutesAsJSON(output *bufio.Writer, stream io.Reader) error {
 	return err
 }
 
-func printPeerRoutesAsText(output *bufio.Writer, stream io.Reader) error {
-	header := []string{"PREFIX", "STATE", "BEST", "NEXT HOP", "MED", "AS PATH", "COMMUNITIES", "REASON"}
+func (h routeHeading) printRoutesAsText(output *bufio.Writer, stream io.Reader) error {
+	header := []string{"PREFIX", "STATE", "BEST", "NEXT HOP", "MED", "AS PATH", "COMMUNITIES", string(h)}
 	table := newStreamingTable(output, header)
 	var cells routeCells
 	err := scanRouteLines(stream, func(line []byte) error {
@@ -145,7 +155,7 @@ func (c *routeCells) setField(key, value []byte) (err error) {
 		c.setText(columnASPath, value)
 	case "communities":
 		c.setText(columnCommunities, value)
-	case "reason":
+	case "reason", "peer":
 		var reason string
 		err = json.Unmarshal(value, &reason)
 		c[columnReason] = append(c[columnReason], reason...)

@@ -43,7 +43,7 @@ func capturePeerRoutes(printRoutes func(*bufio.Writer, io.Reader) error, stream 
 }
 
 func TestPeerRoutesArePrintedAsATableOrAnArray(t *testing.T) {
-	text, err := capturePeerRoutes(printPeerRoutesAsText, strings.NewReader(encodeTestPeerRoutes(t)))
+	text, err := capturePeerRoutes(headingReason.printRoutesAsText, strings.NewReader(encodeTestPeerRoutes(t)))
 	require.NoError(t, err)
 	require.Equal(t, `PREFIX         STATE     BEST  NEXT HOP      MED  AS PATH      COMMUNITIES  REASON
 192.0.2.0/24   valid     yes   198.51.100.1  5    64501 64502  1:2 3:4:5    -
@@ -60,7 +60,7 @@ func TestPeerRoutesArePrintedAsATableOrAnArray(t *testing.T) {
 }
 
 func TestPeerRoutesArePrintedBeforeTheStreamEndsAndABrokenOneFails(t *testing.T) {
-	for _, printRoutes := range []func(*bufio.Writer, io.Reader) error{printPeerRoutesAsText, printPeerRoutesAsJSON} {
+	for _, printRoutes := range []func(*bufio.Writer, io.Reader) error{headingReason.printRoutesAsText, printPeerRoutesAsJSON} {
 		for _, tail := range []string{"", `{"prefix":"203.0.113.0/24","sta`} {
 			lines := strings.NewReader(strings.Repeat(encodeTestPeerRoutes(t), 4*alignedRowCount) + tail)
 			unread := &unreadByteRecorder{input: lines}

@@ -27,7 +27,7 @@ func newRouteCommand() *cobra.Command {
 		func(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
 			return sendOrigination(command, router, arguments[0], api.Origination{Withdraw: true}, "Withdrew")
 		})
-	return newGroupCommand("route", "Inspect, originate, export and import routes", announce, withdraw,
+	return newGroupCommand("route", "Inspect, originate, export and import routes", announce, withdraw, newRouteSearchCommand(),
 		newRouterQueryCommand("import ROUTER FILE",
 			"Replace the imported routes with those of an MRT dump, until the router restarts", 2, importRoutes),
 		newRouterQueryCommand("show ROUTER PREFIX|ADDRESS", "Explain each hop of every route to a prefix", 2, showRoutes),

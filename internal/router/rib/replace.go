@@ -106,6 +106,9 @@ func (t *Tx) replaceRoutes(source *Source, index Index, previous, next routePair
 	t.storeCandidates(source, index, next.appendDistinct(make([]candidate, 0, 2)))
 	source.countPrefix(previous.latest, next.latest)
 	t.hasChangedRoutes = true
+	if len(source.watchers) > 0 && (!signaturesOnly || previous.usable.isPresent() != next.usable.isPresent()) {
+		t.notifyWatchers(source, index)
+	}
 	if t.observer != nil {
 		t.observer.OnRouteChange(t, Change{
 			Source: source, Index: index, Previous: t.describeRoute(previous.latest), Current: t.describeRoute(next.latest),

@@ -25,6 +25,7 @@ type Source struct {
 	scope        Scope
 	// pendingKeys holds the offsets in ReadTx.sourceKeys that have pending routes.
 	pendingKeys map[uint32]struct{}
+	watchers    []sourceWatcher
 }
 
 // SourceCounts counts the routes of a source.

@@ -115,6 +115,7 @@ func (t *Tx) announceNewPrefix(source *Source, route *Announcement) (Index, Outc
 	t.entries.items[index] = added
 	t.hasChangedRoutes = true
 	source.counts.PrefixCount++
+	t.notifyWatchers(source, index)
 	if t.observer != nil {
 		t.observer.OnRouteChange(t, Change{Source: source, Index: index, Current: t.describeRoute(added), Usable: route.State.IsUsable()})
 	}
