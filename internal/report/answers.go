@@ -41,14 +41,23 @@ func compareWaveIDs(x, y waveID) int {
 
 // normalizeAnswers sorts answers in place by waveID, and keeps one for each.
 func normalizeAnswers(answers []api.ProbeAnswer) []api.ProbeAnswer {
-	for start, end := 0, 1; start < len(answers); start, end = end, end+1 {
-		for end < len(answers) && answers[end].Key.ASN == answers[start].Key.ASN {
-			end++
+	// An insertion sort is linear while only the few answers of one network are out of order.
+	moveCount, hasDuplicates := 0, false
+	for index := 1; index < len(answers) && moveCount <= 4*len(answers); index++ {
+		for position := index; position > 0; position-- {
+			order := compareWaveIDs(getAnswerID(&answers[position-1]), getAnswerID(&answers[position]))
+			if order <= 0 {
+				hasDuplicates = hasDuplicates || order == 0
+				break
+			}
+			answers[position-1], answers[position] = answers[position], answers[position-1]
+			moveCount++
 		}
-		slices.SortFunc(answers[start:end], compareAnswers)
 	}
-	if !slices.IsSortedFunc(answers, compareAnswers) {
+	if moveCount > 4*len(answers) {
 		slices.SortFunc(answers, compareAnswers)
+	} else if !hasDuplicates {
+		return answers
 	}
 	return slices.CompactFunc(answers, func(x, y api.ProbeAnswer) bool { return compareAnswers(x, y) == 0 })
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	machine "pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/lab"
 	"pathseal.example/pathseal/internal/lab/audit"
 	"pathseal.example/pathseal/internal/lab/inventory"
@@ -97,8 +98,9 @@ func RunOnLab(ctx context.Context, m *inventory.Inventory, options Options, repo
 		return nil, err
 	}
 	rollovers := slices.DeleteFunc(slices.Clone(report.Rollovers), func(rollover api.Rollover) bool {
-		// A lab's CAs also roll keys by themselves, such as after a start.
-		return rollover.RequestedAt.Before(startedAt) || rollover.RevocationAcknowledgedAt.IsZero() || rollover.Order != ""
+		// A lab's CAs also roll keys by themselves, such as after a start, or for a router that was down during an order.
+		isRequested := !rollover.RequestedAt.Before(startedAt) && rollover.Order == "" && rollover.Actor != machine.ActorRecovery
+		return !isRequested || rollover.RevocationAcknowledgedAt.IsZero()
 	})
 	result := &Result{
 		Passed: report.Passed, Scheduled: summarizeRollovers(rollovers, false), Emergency: summarizeRollovers(rollovers, true),
