@@ -98,7 +98,12 @@ func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) 
 	asn := httpapi.GetCaller(request).ASN
 	var certificatesHash string
 	s.waitForFirstCertificate(request.Context(), asn)
-	result, err := s.replica.commitCommand(request.Context(), func(current *state) (*command, error) {
+	commit, applied := s.replica.commitCommand, s.replica.view.Load().state
+	held := applied.getPublisher(asn).Lease
+	if input.IsPeriodic && held.Token == input.Token && held.computeSuccessor(input, applied.Position.Epoch) == held {
+		commit = s.replica.commitAfterSharedRead
+	}
+	result, err := commit(request.Context(), func(current *state) (*command, error) {
 		issuers, err := s.validator.getIssuers(current)
 		if err == nil {
 			err = checkLeaseProof(current, asn, current.addRolloverKeys(asn, issuers[asn]), input)

@@ -8,8 +8,8 @@ import (
 	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
-// The long-polls that time out within one cycle divided by sharedReadsPerCycle share a confirmed read. A round of
-// heartbeats for each would be most of an idle leader's work. The delay is an eighth of a client's hedge delay.
+// The long-polls that time out and the leases that are renewed within one cycle divided by sharedReadsPerCycle share a confirmed read.
+// A round of heartbeats for each would be most of an idle leader's work. The delay is an eighth of a client's hedge delay.
 const (
 	sharedReadsPerCycle = 120
 	maxSharedReadDelay  = 375 * time.Millisecond

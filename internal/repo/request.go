@@ -90,25 +90,38 @@ func (r *replica) monitorQuorum(ctx context.Context) error {
 // if there is nothing to do. It starts again after a conflicting write or a lost proposal.
 // It returns a state in which the command is in effect.
 func (r *replica) commitCommand(ctx context.Context, buildCommand func(*state) (*command, error)) (*state, error) {
-	return r.commitFromView(ctx, nil, buildCommand)
+	return r.commitFromView(ctx, nil, true, buildCommand)
 }
 
 // commitLogWrite is commitCommand whose first attempt needs no confirmed read; see writeBasis.
 func (r *replica) commitLogWrite(ctx context.Context, buildCommand func(*state) (*command, error)) (*state, error) {
 	if view := r.view.Load(); hasLeader(view) {
-		return r.commitFromView(ctx, view, buildCommand)
+		return r.commitFromView(ctx, view, false, buildCommand)
 	}
 	return r.commitCommand(ctx, buildCommand)
 }
 
-// commitFromView first builds on unconfirmed, unless that is nil.
+// commitAfterSharedRead is commitCommand for a periodic request, which rarely has a command and can wait for joinSharedRead.
+func (r *replica) commitAfterSharedRead(ctx context.Context, buildCommand func(*state) (*command, error)) (*state, error) {
+	read := r.joinSharedRead()
+	select {
+	case <-read.done:
+	case <-ctx.Done():
+		return nil, r.explainUnavailability()
+	}
+	if read.err != nil {
+		return nil, read.err
+	}
+	return r.commitFromView(ctx, read.view, true, buildCommand)
+}
+
+// commitFromView first builds on view, unless that is nil.
 func (r *replica) commitFromView(
-	ctx context.Context, unconfirmed *replicaView, buildCommand func(*state) (*command, error),
+	ctx context.Context, view *replicaView, isConfirmed bool, buildCommand func(*state) (*command, error),
 ) (_ *state, err error) {
 	var slot proposalSlot
 	defer func() { slot.release() }()
-	for mayBeApplied := false; ; unconfirmed = nil {
-		view := unconfirmed
+	for mayBeApplied := false; ; view, isConfirmed = nil, true {
 		if view == nil {
 			if view, err = r.readConfirmed(ctx); err != nil {
 				return nil, err
@@ -118,7 +131,7 @@ func (r *replica) commitFromView(
 		if proposal != nil && err == nil && !proposal.continuesUpload() {
 			err = r.rates.checkRate(proposal.ASN, proposal.classifyWrite(), time.Now())
 		}
-		if unconfirmed != nil && (err != nil || !view.state.addWriteBasis(proposal)) {
+		if !isConfirmed && (err != nil || !view.state.addWriteBasis(proposal)) {
 			continue
 		}
 		if err != nil && mayBeApplied { // A refusal would claim that nothing was applied.

@@ -270,11 +270,12 @@ func (k *Keeper) Run(ctx context.Context, options Options) error {
 	interval := options.Duration / requestsPerDuration
 	backOff := retry.NewBackOff(min(interval, time.Second))
 	var proof keyProof
-	for {
+	for isPeriodic := false; ; {
 		k.mutex.Lock()
 		k.startedCount++
 		k.mutex.Unlock()
 		request, changed := k.buildRequest(), options.Watch.WatchChanges()
+		request.IsPeriodic, isPeriodic = isPeriodic, false
 		var response api.LeaseResponse
 		err := proof.updateSignature(options.GetKey, request)
 		if request.Proof = proof.signature; err == nil {
@@ -301,6 +302,7 @@ func (k *Keeper) Run(ctx context.Context, options Options) error {
 		}
 		select {
 		case <-timeout:
+			isPeriodic = err == nil
 		case <-changed:
 		case <-k.requested:
 		case <-options.Repository.WatchConflicts():

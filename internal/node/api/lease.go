@@ -82,6 +82,8 @@ type LeaseRequest struct {
 	ReplacedVersion uint64 `json:"replaced_version,omitempty"`
 	// ReadsLogs is false for a CA of v0.3.0, which gets no lease once its network has a log.
 	ReadsLogs bool `json:"reads_logs,omitempty"`
+	// IsPeriodic means that nothing waits for the answer, so the replica may delay it to share a confirmed read.
+	IsPeriodic bool `json:"periodic,omitempty"`
 	// HostingLease, if it is the current lease of the hosting processes, takes a member's lease from another of them.
 	HostingLease LeaseID `json:"hosting_lease,omitzero"`
 }
