@@ -81,8 +81,6 @@ func (o *InitOptions) validateSettings() error {
 		return config.InputErrorf("--certificate-lifetime: %w", err)
 	}
 	switch {
-	case o.DialCAs && o.Lightweight:
-		return config.InputErrorf("lightweight routers cannot dial their CAs")
 	case o.BFD && (o.Direct || o.Lightweight):
 		return config.InputErrorf("--bfd requires the proxies of the BGP links, so it cannot be combined with --direct")
 	case o.Cycle < minCycle:

@@ -93,7 +93,7 @@ func (s *writeServer) listMemberChanges(current *state, watch api.MemberWatch) (
 			affectsAll = affectsAll || entry.Kind == ledger.KindReplacementOrdered && len(entry.Members) == 0
 		}
 	}
-	removals, hash := current.listRemovals(issuers), fnv.New64a()
+	removals, hash := current.listRemovals(issuers), fnv.New32a()
 	var input []byte
 	for asn, known := range watch.Versions.IterateVersions() {
 		input = append(current.appendMemberState(input[:0], asn), removals[asn].NextSerial...)
@@ -103,24 +103,24 @@ func (s *writeServer) listMemberChanges(current *state, watch api.MemberWatch) (
 		input = binary.AppendVarint(input, s.renewals.GetLatestSubmission(asn).UnixMilli()) // The CA's lease request then finds the queue.
 		hash.Reset()
 		_, _ = hash.Write(input) // Writing to a hash cannot fail.
-		if version := hash.Sum64() | 1; version != known || affectsAll || isNamed[asn] {
+		chain := current.getPublisher(asn).Log.Chain
+		head := chain.GetHash()
+		logVersion := binary.BigEndian.Uint32(head[:]) + 2*uint32(len(chain.Forked))
+		if version := uint64(hash.Sum32())<<32 | uint64(logVersion|1); version != known || affectsAll || isNamed[asn] {
 			changes.Versions = changes.Versions.AppendVersion(asn, version)
 		}
 	}
 	return changes, nil
 }
 
-// appendMemberState appends the epoch, and the versions of the lease, the log and the CA key rollover of member asn.
+// appendMemberState appends the epoch, and the versions of the lease and the CA key rollover of member asn.
 func (s *state) appendMemberState(content []byte, asn uint32) []byte {
 	owner := s.getPublisher(asn)
-	for _, number := range [...]uint64{
-		s.Position.Epoch, owner.Lease.Token, owner.Lease.Version, uint64(len(owner.Log.Chain.Forked)), s.Trust.Rollovers[asn].Version,
-	} {
+	for _, number := range [...]uint64{s.Position.Epoch, owner.Lease.Token, owner.Lease.Version, s.Trust.Rollovers[asn].Version} {
 		content = binary.AppendUvarint(content, number)
 	}
 	if owner.Lease.IsContested {
 		content = append(content, 0)
 	}
-	head := owner.Log.Chain.GetHash()
-	return append(append(content, byte(owner.Membership)), head[:]...)
+	return append(content, byte(owner.Membership))
 }

@@ -116,6 +116,7 @@ func runMember(ctx context.Context, n *ca.Node) error {
 	}
 	client := httpapi.NewClient(n.Daemon.Credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
 	defer client.Close()
+	n.Repository.Watch.LimitConnections(client)
 	m.gates = newGateWatcher(n, report.NewClient(client.HTTP, n.Settings.Repository, n.Settings.Cycle.Duration()))
 	m.connections = acceptRouterConnections(n, m.wakeLink)
 	m.log.connections = m.connections

@@ -95,6 +95,8 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 	var fallbackContext context.Context
 	// isEnrolledReachable means that the last completed call to the enrolled address succeeded.
 	isEnrolledReachable := false
+	// progressAt is the time of the last answer or new request.
+	progressAt := time.Now()
 	for isFirstCall := true; ctx.Err() == nil; isFirstCall = false {
 		previous := client.status
 		var request routerRequest
@@ -140,10 +142,16 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 			})
 		}
 		delay := min(cycle/4, 10*time.Second)
-		if err != nil || !request.delivery.SKI.IsZero() {
+		if err == nil {
+			progressAt = time.Now()
+		}
+		if err != nil && m.IsHosted() { // Thousands of routers that stay down must not take the processors of other members.
+			delay = max(backOff.NextBackOff(), min(delay, time.Since(progressAt)/2))
+		} else if err != nil || !request.delivery.SKI.IsZero() {
 			delay = backOff.NextBackOff()
 		}
 		if link.requests.waitForChange(addressContext, delay) {
+			progressAt = time.Now()
 			backOff.Reset()
 		}
 	}

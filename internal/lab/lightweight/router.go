@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/reverse"
 	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/router"
 	"pathseal.example/pathseal/internal/router/signer"
@@ -77,7 +78,11 @@ func (h *Host) runRouter(ctx context.Context, configPath string) error {
 	}
 	r.registerRoutes(node.Mux)
 	node.SetReady(true)
-	return node.Run(ctx, tasks...)
+	dialer := reverse.NewDialer(reverse.DialerOptions{
+		Credentials: node.Credentials, Handler: node.Mux, Logger: node.Logger, Cycle: settings.Cycle.Duration(), ObserveOutages: func(error) {},
+	})
+	dialer.SetAddresses(settings.CAs)
+	return node.Run(ctx, append(tasks, dialer.Run)...)
 }
 
 func (r *reportingRouter) registerRoutes(mux *httpapi.Mux) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -65,7 +66,21 @@ func (s *supervisor) getStatuses(ctx context.Context, maxAge time.Duration) []No
 	var group errgroup.Group
 	group.SetLimit(requestConcurrency)
 	for index, node := range s.nodes {
-		group.Go(func() error { statuses[index] = s.observeNode(ctx, node); return nil })
+		if node.HostedBy == "" {
+			group.Go(func() error { statuses[index] = s.observeNode(ctx, node); return nil })
+		}
+	}
+	_ = group.Wait() // No call fails.
+	for index, node := range s.nodes {
+		if node.HostedBy == "" {
+			continue
+		}
+		// A request would start a CA ahead of its turn.
+		if process := statuses[slices.Index(s.nodes, s.inventory.GetProcess(node))]; process.State != StateRunning || process.Error != "" {
+			statuses[index] = NodeStatus{ID: node.ID, State: process.State, Error: process.Error, ObservedAt: process.ObservedAt}
+		} else {
+			group.Go(func() error { statuses[index] = s.observeNode(ctx, node); return nil })
+		}
 	}
 	if group.Wait() == nil && ctx.Err() == nil {
 		s.statuses.startTime, s.statuses.nodes = startTime, statuses

@@ -22,8 +22,8 @@ const HostingOperatorName = "federation-command"
 // HostedHolderPrefix starts the Lease.Holder of a hosted member's CA.
 const HostedHolderPrefix = "hosted by "
 
-// MemberVersions holds an ASN and a version, in big-endian order, for each of some members. The version is a hash of
-// what the member's CA follows in the repository, apart from the ledger. It is never 0.
+// MemberVersions holds an ASN and a version, in big-endian order, for each of some members. The version is never 0.
+// Its lower half is a hash of the head of the member's log, and its upper half one of the rest that its CA follows, except the ledger.
 type MemberVersions []byte
 
 const memberVersionBytes = 4 + 8

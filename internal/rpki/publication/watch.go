@@ -9,6 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
@@ -17,6 +18,9 @@ const (
 	minWatchInterval = 5 * time.Millisecond
 	// meanRecheckInterval is how often an unchanged member's CA reads the repository, which repeats what has failed locally.
 	meanRecheckInterval = 10 * time.Minute
+	// Each client of a hosted CA has at most maxMemberConnectionCount connections to a replica, and closes one after memberIdleTimeout.
+	maxMemberConnectionCount = 2
+	memberIdleTimeout        = 5 * time.Second
 	// maxClockStep is the change of the local clock's error at which every CA reads the repository's time again.
 	maxClockStep = 5 * time.Second
 )
@@ -40,9 +44,10 @@ type MemberWatch struct {
 	watch *Watch
 	asn   uint32
 	// The remaining fields require watch.mutex.
-	version   uint64
-	changed   chan struct{}
-	recheckAt time.Time
+	version uint64
+	// logChanged closes when the log or the ledger may have changed, and changed when anything else may have.
+	logChanged, changed chan struct{}
+	recheckAt           time.Time
 }
 
 // NewWatch returns a Watch that uses client, which has the credentials of a hosting process.
@@ -51,12 +56,12 @@ func NewWatch(client *Client) *Watch {
 }
 
 // NewClient returns the client of a member's CA, which is watched until Close. It has its own connections, so the repository
-// authenticates and limits it like any CA. They close after memberIdleTimeout.
+// authenticates and limits it like any CA.
 func (w *Watch) NewClient(credentials *identity.Credentials) *Client {
-	member := &MemberWatch{watch: w, asn: credentials.Identity().ASN, changed: make(chan struct{})}
+	member := &MemberWatch{watch: w, asn: credentials.Identity().ASN, logChanged: make(chan struct{}), changed: make(chan struct{})}
 	client := newClient(credentials, w.client.replicas, w.client.clock)
 	client.Watch = member
-	client.http.GetTransport().IdleConnTimeout = MemberIdleTimeout
+	member.LimitConnections(client.http)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.members[member.asn] = member
@@ -64,8 +69,12 @@ func (w *Watch) NewClient(credentials *identity.Credentials) *Client {
 	return client
 }
 
-// MemberIdleTimeout is how long a hosted CA keeps an unused connection to a replica.
-const MemberIdleTimeout = 5 * time.Second
+// LimitConnections configures a new client of the replicas, so that thousands of CAs can be busy at once.
+func (m *MemberWatch) LimitConnections(client *httpapi.Client) {
+	if m != nil {
+		client.GetTransport().IdleConnTimeout, client.GetTransport().MaxConnsPerHost = memberIdleTimeout, maxMemberConnectionCount
+	}
+}
 
 // GetLedgerPosition returns the position at the last response, or 0.
 func (w *Watch) GetLedgerPosition() uint64 {
@@ -141,7 +150,11 @@ func (w *Watch) applyChanges(members map[uint32]*MemberWatch, changes api.Member
 	w.ledgerPosition, w.confirmedAt, w.lastError = changes.LedgerPosition, now, nil
 	for asn, version := range changes.Versions.IterateVersions() {
 		if member := members[asn]; member != nil {
-			member.version, member.recheckAt = version, time.Time{}
+			if member.version>>32 != version>>32 {
+				member.recheckAt = time.Time{}
+			}
+			member.version = version
+			replaceChannel(&member.logChanged)
 		}
 	}
 	for _, member := range members {
@@ -154,11 +167,16 @@ func (w *Watch) applyChanges(members map[uint32]*MemberWatch, changes api.Member
 
 // wakeReaders requires watch.mutex.
 func (m *MemberWatch) wakeReaders() {
-	close(m.changed)
-	m.changed = make(chan struct{})
+	replaceChannel(&m.changed)
+	replaceChannel(&m.logChanged)
 }
 
-// WatchChanges returns a channel that closes once a read that starts after this call may be outdated. It is nil for a nil m.
+func replaceChannel(channel *chan struct{}) {
+	close(*channel)
+	*channel = make(chan struct{})
+}
+
+// WatchChanges returns a channel that closes once a later read of the lease or of the CA's keys may be outdated. It is nil for a nil m.
 func (m *MemberWatch) WatchChanges() <-chan struct{} {
 	if m == nil {
 		return nil
@@ -198,7 +216,9 @@ func (m *MemberWatch) replaceLongPoll(ctx context.Context, changed *<-chan struc
 		case <-ctx.Done():
 		}
 	}
-	*changed, *waitSeconds = m.WatchChanges(), 0
+	m.watch.mutex.Lock()
+	defer m.watch.mutex.Unlock()
+	*changed, *waitSeconds = m.logChanged, 0
 }
 
 func (m *MemberWatch) close() {

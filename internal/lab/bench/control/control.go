@@ -38,7 +38,7 @@ type Options struct {
 	Skipped []string
 	// ProfileDirectory, if set, gets CPU and heap profiles.
 	ProfileDirectory string
-	// HostedCAs makes every network a member whose routers sign, and whose CA is hosted.
+	// HostedCAs makes every network a member whose routers sign and dial its hosted CA.
 	HostedCAs bool
 	// Force skips the memory check.
 	Force bool
@@ -119,7 +119,7 @@ func Run(ctx context.Context, options Options, reporter *progress.Reporter) (*Re
 		// Each network needs a prefix for its certificate, and 10,000 gives one to each of the largest preset.
 		TopologyOptions: lab.TopologyOptions{Preset: "continental", Scale: &options.Scale, Seed: options.Seed, PrefixCount: 10_000},
 		Cycle:           daemon.DefaultCycle, Push: true, ROAs: new(false), Lightweight: true,
-		HostedCAs: options.HostedCAs, StandbyCAs: options.HostedCAs, AllSigning: options.HostedCAs,
+		HostedCAs: options.HostedCAs, StandbyCAs: options.HostedCAs, DialCAs: options.HostedCAs, AllSigning: options.HostedCAs,
 	}
 	upOptions := lab.UpOptions{Force: options.Force, Prepare: func(m *inventory.Inventory) (err error) {
 		if options.HistoryYears > 0 {
