@@ -31,7 +31,7 @@ import (
 const maxStartingCount = 32
 
 // collectionPercent replaces the default of GOGC, with which the process would hold twice its CAs' state. See journal/hosted-cas.md.
-const collectionPercent = 25
+const collectionPercent = 15
 
 type host struct {
 	ca.Hosting

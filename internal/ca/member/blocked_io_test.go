@@ -8,10 +8,12 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -24,6 +26,7 @@ import (
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/lease"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -47,7 +50,7 @@ func TestBlockedEventLogFailsAndKeepsItsEvents(t *testing.T) {
 		require.NoError(t, decoder.Decode(&event))
 		require.Len(t, event.Actor, len(actor))
 		require.Eventually(t, func() bool { return !log.writer.IsBusy() }, time.Minute, time.Millisecond)
-		_ = log.appendEvents(nil) // A pipe cannot be flushed.
+		require.NoError(t, log.appendEvents(nil))
 	}
 }
 
@@ -110,4 +113,20 @@ func newEmptyNode() *ca.Node {
 	field := reflect.ValueOf(node).Elem().FieldByName("instance")
 	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.New(field.Type().Elem()))
 	return node
+}
+
+func TestEventsReachTheFileWhileAnEarlierSaveIsBlocked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, alarms := t.TempDir(), daemon.NewAlarms(slog.New(slog.DiscardHandler))
+		settings := &ca.Config{Common: daemon.Common{DataDirectory: config.Path(directory)}}
+		log := testutil.Must(openEventLog(filepath.Join(directory, "events.jsonl")))
+		blocked := &save{done: make(chan struct{})}
+		s := &saver{file: ca.NewStateFile[json.RawMessage](settings, routersFileName, alarms, ""), events: log, alarms: alarms, last: blocked}
+		saved := s.startSave([]byte("{}"), []api.KeyEvent{{Version: api.KeyEventVersion, Router: "r1"}})
+		s.waitForAppend()
+		require.Len(t, testutil.Must(log.readEvents()), 1)
+		close(blocked.done)
+		<-saved.done
+		require.NoError(t, errors.Join(saved.err, log.file.Close()))
+	})
 }

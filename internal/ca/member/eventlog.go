@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/ca/history"
@@ -22,8 +23,10 @@ const maxHistoryBytes = 16 << 20
 
 // eventLog is the append-only history of api.KeyEvent lines.
 type eventLog struct {
-	file   *os.File
-	writer durable.TimeoutWriter
+	file *os.File
+	// A flush does not delay the next append, so each has its own writer.
+	writer, flusher durable.TimeoutWriter
+	isUnflushed     atomic.Bool
 	// queued holds the lines that no write has taken, about maxHistoryBytes at most.
 	queued bytes.Buffer
 	// unwritten holds the lines of the current write, or of a failed one. It belongs to writer while that is busy.
@@ -65,7 +68,7 @@ func (l *eventLog) truncatePartialLine() error {
 	return err
 }
 
-// appendEvents writes events after those of failed calls, and flushes the file, so that they survive a power loss.
+// appendEvents writes events after those of failed calls. They then survive a crash of the process.
 func (l *eventLog) appendEvents(events []api.KeyEvent) error {
 	for _, event := range events {
 		if l.queued.Len() > maxHistoryBytes {
@@ -87,17 +90,30 @@ func (l *eventLog) appendEvents(events []api.KeyEvent) error {
 	if l.unwritten.Len() == 0 {
 		return nil
 	}
-	return l.writer.RunWrite(l.file.Name(), l.flushLines)
+	return l.writer.RunWrite(l.file.Name(), l.writeLines)
 }
 
-func (l *eventLog) flushLines() error {
+func (l *eventLog) writeLines() error {
 	writtenCount, err := l.file.Write(l.unwritten.Bytes())
 	l.unwritten.Next(bytes.LastIndexByte(l.unwritten.Bytes()[:writtenCount], '\n') + 1)
 	if err != nil {
 		return errors.Join(err, l.truncatePartialLine())
 	}
 	l.unwritten = bytes.Buffer{}
-	return host.SyncFile(l.file)
+	l.isUnflushed.Store(true)
+	return nil
+}
+
+// flushFile makes the appended events survive a power loss. It may run beside appendEvents.
+func (l *eventLog) flushFile() error {
+	if !l.isUnflushed.Swap(false) {
+		return nil
+	}
+	err := l.flusher.RunWrite(l.file.Name(), func() error { return host.SyncFile(l.file) })
+	if err != nil {
+		l.isUnflushed.Store(true)
+	}
+	return err
 }
 
 // buildIndex reads the whole log. A line that it cannot use is a gap in the history, and not an

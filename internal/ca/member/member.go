@@ -308,6 +308,8 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	}
 	if !m.hasUrgentRevocation() {
 		<-saved.done
+	} else if len(events) > 0 {
+		m.saver.waitForAppend()
 	}
 	m.reconcileOutputs(events, now)
 	deadline = m.updateRouterAlarms(now, deadline)

@@ -3,16 +3,26 @@ package member
 import (
 	"encoding/json"
 	"sync"
+	"time"
 
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 )
 
-// save is one write of the state and of the events that have led to it.
+// maxAppendWait is how long an emergency waits for the operating system to take its events. Without that wait,
+// a crash could leave a published key that no event log names.
+const maxAppendWait = 20 * time.Millisecond
+
+// eventAppend is one call of eventLog.appendEvents. done closes once err is set.
+type eventAppend struct {
+	done chan struct{}
+	err  error
+}
+
+// save is one write of the state, and a flush of the events that have led to it.
 type save struct {
-	state  json.RawMessage
-	events []api.KeyEvent
+	state json.RawMessage
 	// done closes once err, the result for the state, is set.
 	done chan struct{}
 	err  error
@@ -26,8 +36,9 @@ type saver struct {
 
 	mutex sync.Mutex
 	// last is the latest save, and isQueued means that it has not started.
-	last     *save
-	isQueued bool
+	last       *save
+	isQueued   bool
+	lastAppend *eventAppend
 }
 
 // startSave returns the save that has state and events.
@@ -39,8 +50,30 @@ func (s *saver) startSave(state json.RawMessage, events []api.KeyEvent) *save {
 		s.last, s.isQueued = &save{done: make(chan struct{})}, true
 		go s.runSave(previous, s.last)
 	}
-	s.last.state, s.last.events = state, append(s.last.events, events...)
+	s.last.state = state
+	previous, current := s.lastAppend, &eventAppend{done: make(chan struct{})}
+	s.lastAppend = current
+	go func() {
+		defer close(current.done)
+		if previous != nil {
+			<-previous.done
+		}
+		current.err = s.events.appendEvents(events)
+	}()
 	return s.last
+}
+
+// waitForAppend returns once the events of every save are in the file, or after maxAppendWait.
+func (s *saver) waitForAppend() {
+	s.mutex.Lock()
+	last := s.lastAppend
+	s.mutex.Unlock()
+	if last != nil {
+		select {
+		case <-last.done:
+		case <-time.After(maxAppendWait):
+		}
+	}
 }
 
 func (s *saver) runSave(previous, current *save) {
@@ -50,13 +83,18 @@ func (s *saver) runSave(previous, current *save) {
 	}
 	s.mutex.Lock()
 	s.isQueued = false
+	state, appended := current.state, s.lastAppend
+	current.state = nil // s.last outlives the write.
 	s.mutex.Unlock()
-	state, events := current.state, current.events
-	current.state, current.events = nil, nil // s.last outlives the write.
 	var logging sync.WaitGroup
 	defer logging.Wait()
 	logging.Go(func() {
-		ca.SetErrorAlarm(s.alarms, alarmEventLogFailed, daemon.SeverityWarning, s.events.appendEvents(events))
+		<-appended.done
+		err := appended.err
+		if err == nil {
+			err = s.events.flushFile()
+		}
+		ca.SetErrorAlarm(s.alarms, alarmEventLogFailed, daemon.SeverityWarning, err)
 	})
 	current.err = s.file.SaveState(state)
 }
