@@ -144,7 +144,7 @@ var testMutants = []testMutant{
 	},
 	{
 		name:      "a repeated TLS revocation keeps the time of the first",
-		edits:     []edit{{"node/identity/revocation.go", "(issued.RevokedAt.IsZero() || issued.isSubjectEntry())", "issued.RevokedAt.IsZero()"}},
+		edits:     []edit{{"node/identity/revocation.go", "(revokedAt) || issued.isSubjectEntry())", "(revokedAt))"}},
 		directory: "node/identity", test: tlsSimulation,
 	},
 	{

@@ -27,6 +27,8 @@ type JoinToken struct {
 	CreatedBy string        `json:"created_by,omitempty"`
 	// CreatorChain is the DER certificate chain of CreatedBy, whose revocation voids the token. A use deletes it.
 	CreatorChain [][]byte `json:"creator_chain,omitempty"`
+	// HolderRevokedAt is the time of the latest revocation of Role and Name before the issue. A later one voids the token.
+	HolderRevokedAt time.Time `json:"holder_revoked_at,omitzero"`
 	// RouterASN is Router.ASN.
 	RouterASN  uint32    `json:"router_asn,omitempty"`
 	MayReplace bool      `json:"may_replace,omitempty"`
@@ -42,6 +44,8 @@ type TokenUse struct {
 	PublicKey []byte `json:"public_key"`
 	// CertificatePEM also answers each repetition: a new certificate would escape a revocation of the first.
 	CertificatePEM []byte `json:"certificate_pem"`
+	// RevokesEarlier means that no answer precedes the revocation of the holder's earlier certificates.
+	RevokesEarlier bool `json:"revokes_earlier,omitempty"`
 }
 
 // JoinTokens is in order of issue, and immutable. Each issue drops the expired ones.

@@ -25,7 +25,6 @@ var errQuarantineWithoutEmergency = httpapi.Errorf(http.StatusBadRequest, "quara
 
 func (m *member) registerHandlers() {
 	m.registerRouterRequests()
-	m.registerJoinHandlers()
 	mux := m.Daemon.Mux
 	m.registerROAHandlers()
 	allowWrite := httpapi.AllowSameNetwork(identity.RoleOperator)

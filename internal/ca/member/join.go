@@ -7,11 +7,13 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -21,8 +23,16 @@ import (
 
 const maxJoinRequestBytes = 4 << 10
 
+// joinServer serves the tokens and the joins of an active CA.
+type joinServer struct {
+	*member
+	tlsService *tlsauthority.Service
+	// useMutex serializes the uses of tokens, so that no certificate is recorded for the loser of a race.
+	useMutex sync.Mutex
+}
+
 // loadJoinSettings returns the answer to a host of role, without its certificate.
-func (m *member) loadJoinSettings(role identity.Role) (response api.JoinResponse, err error) {
+func (m *joinServer) loadJoinSettings(role identity.Role) (response api.JoinResponse, err error) {
 	settings, directory := m.GetLoadedConfig(), filepath.Dir(m.Settings.KeyFile.String())
 	response.Cycle = settings.Cycle
 	issuer, err := identity.LoadAuthority(directory)
@@ -47,7 +57,7 @@ func (m *member) loadJoinSettings(role identity.Role) (response api.JoinResponse
 }
 
 // checkToken returns the token of input if key may use it, or has used it. Otherwise the error names the cause.
-func (m *member) checkToken(state memberlog.State, input api.JoinRequest, key *x509.CertificateRequest) (memberlog.JoinToken, error) {
+func (m *joinServer) checkToken(state memberlog.State, input api.JoinRequest, key *x509.CertificateRequest) (memberlog.JoinToken, error) {
 	token, isKnown := state.JoinTokens.FindToken(jointoken.Secret(input.Secret).ComputeDigest())
 	refuseToken := func(format string, arguments ...any) (memberlog.JoinToken, error) {
 		return token, httpapi.Errorf(http.StatusGone, format, arguments...)
@@ -69,8 +79,9 @@ func (m *member) checkToken(state memberlog.State, input api.JoinRequest, key *x
 		return refuseToken("the token was already used, and the credentials that it gave are revoked")
 	case use != nil:
 		return token, nil
-	case credentials.CheckChainRevocation(token.CreatorChain) != nil:
-		return refuseToken("the token was revoked with the credentials of its creator, %s", token.CreatedBy)
+	}
+	if revoked := m.findVoidingRevocation(token); revoked != "" {
+		return refuseToken("the token was revoked with the credentials of %s", revoked)
 	}
 	return token, checkRouterName(state, token)
 }
@@ -86,7 +97,7 @@ func readJoinRequest(request *http.Request) (input api.JoinRequest, key *x509.Ce
 }
 
 // handleJoin needs no client certificate. A request without a valid token reaches neither the disk nor the repository.
-func (m *member) handleJoin(request *http.Request) (response api.JoinResponse, err error) {
+func (m *joinServer) handleJoin(request *http.Request) (response api.JoinResponse, err error) {
 	input, key, err := readJoinRequest(request)
 	if err != nil {
 		return response, err
@@ -109,27 +120,50 @@ func (m *member) handleJoin(request *http.Request) (response api.JoinResponse, e
 	if response, err = m.loadJoinSettings(token.Role); err != nil {
 		return response, err
 	}
-	if token.Use == nil {
-		if token, err = m.useToken(request, input, key, token); err != nil {
-			return api.JoinResponse{}, err
-		}
+	// A router is known by its name, so an earlier host with that name could otherwise dial, and get the next signing key.
+	if token, err = m.useToken(request, input, key); err == nil && token.Use.RevokesEarlier {
+		httpapi.DescribeWrite(request, "revokes_earlier", true)
+		err = m.tlsService.RevokeEarlierLeaves(request.Context(), token.Use.CertificatePEM)
+	}
+	if err != nil {
+		return api.JoinResponse{}, err
 	}
 	response.CertificatePEM, response.RouterASN = token.Use.CertificatePEM, token.RouterASN
 	return response, nil
 }
 
-// useToken returns token with its use. That and a router's enrolment are one commit, which precedes the certificate's release.
-func (m *member) useToken(
-	request *http.Request, input api.JoinRequest, key *x509.CertificateRequest, token memberlog.JoinToken,
-) (memberlog.JoinToken, error) {
-	chain, err := m.GetTLSIssuer().IssueCertificate(request.Context(), identity.LeafRequest{
+// useToken returns token with its use. That, the certificate's record and a router's enrolment are one commit,
+// which precedes the certificate's release.
+func (m *joinServer) useToken(request *http.Request, input api.JoinRequest, key *x509.CertificateRequest) (memberlog.JoinToken, error) {
+	m.useMutex.Lock()
+	defer m.useMutex.Unlock()
+	state, _ := m.log.getState()
+	token, err := m.checkToken(state, input, key)
+	if err != nil || token.Use != nil {
+		return token, err
+	}
+	isKnown, err := m.tlsService.HasCertificate(m.getTokenHolder(token))
+	if err != nil {
+		return token, err
+	}
+	leaf := identity.LeafRequest{
 		Role: token.Role, Name: token.Name, PublicKey: key.PublicKey,
-	})
+		SupersedesEarlier: token.Role == identity.RoleRouter && (isKnown || token.MayReplace),
+	}
+	chain, err := m.tlsService.IssueCertificate(request.Context(), leaf)
+	if err == nil { // A revocation that precedes the certificate does not cover it, so the commit must know of it.
+		err = m.tlsService.RefreshRevocations(request.Context())
+	}
+	if err != nil {
+		return token, err
+	}
+	record, err := identity.DescribeChain(chain.CertificatePEM)
 	if err != nil {
 		return token, err
 	}
 	use := memberlog.TokenUse{
 		Time: m.Repository.EstimateTime().UTC(), PublicKey: key.RawSubjectPublicKeyInfo, CertificatePEM: chain.CertificatePEM,
+		RevokesEarlier: leaf.SupersedesEarlier,
 	}
 	use.Address, _, _ = net.SplitHostPort(request.RemoteAddr)
 	author := memberlog.Author{Member: m.Settings.ASN, Actor: token.CreatedBy}
@@ -140,6 +174,7 @@ func (m *member) useToken(
 		if token.Use = &use; token.Role == identity.RoleRouter {
 			events, err = planEnrolment(author, state, memberlog.Router{Name: token.Name, ASN: token.RouterASN})
 		}
+		events = append(events, author.RecordTLSCertificates(state, []identity.CertificateRecord{record}, use.Time)...)
 		return append(events, author.UseToken(token.Digest, use)), err
 	})
 	return token, err

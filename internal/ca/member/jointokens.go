@@ -21,7 +21,7 @@ const (
 	maxTokenCount = report.MaxRoutersPerNetwork
 )
 
-func (m *member) registerJoinHandlers() {
+func (m *joinServer) registerHandlers() {
 	mux := m.Daemon.Mux
 	// The federation holds a hosted member's keys anyway, and gives it its first token.
 	allowWrite := func(server, caller identity.Identity) bool {
@@ -30,19 +30,34 @@ func (m *member) registerJoinHandlers() {
 	}
 	httpapi.HandleJSON(mux, "POST "+api.PathJoinTokens, allowWrite, m.handleTokenRequest)
 	httpapi.HandleJSON(mux, "POST "+api.PathJoinTokenRevoke, allowWrite, m.handleTokenRevocation)
-	httpapi.HandleQuery(mux, "GET "+api.PathJoinTokens, httpapi.AllowRead, requireLease(m, m.handleTokenQuery))
+	httpapi.HandleQuery(mux, "GET "+api.PathJoinTokens, httpapi.AllowRead, requireLease(m.member, m.handleTokenQuery))
 	httpapi.HandleQuery(mux, "POST "+api.PathJoin, httpapi.AllowPublic, m.handleJoin)
 }
 
-func (m *member) describeToken(token memberlog.JoinToken) api.JoinToken {
+func (m *joinServer) getTokenHolder(token memberlog.JoinToken) identity.Identity {
+	return identity.Identity{ASN: m.Settings.ASN, Role: token.Role, Name: token.Name}
+}
+
+// findVoidingRevocation names the creator or the holder of an unused token if that was revoked after the issue, or returns "".
+func (m *joinServer) findVoidingRevocation(token memberlog.JoinToken) string {
+	switch credentials, holder := m.Daemon.Credentials, m.getTokenHolder(token); {
+	case credentials.CheckChainRevocation(token.CreatorChain) != nil:
+		return "its creator, " + token.CreatedBy
+	case credentials.GetRevocationTime(holder).After(token.HolderRevokedAt):
+		return holder.String()
+	}
+	return ""
+}
+
+func (m *joinServer) describeToken(token memberlog.JoinToken) api.JoinToken {
 	described := api.JoinToken{
-		ID: jointoken.FormatID(token.Digest), Holder: identity.Identity{ASN: m.Settings.ASN, Role: token.Role, Name: token.Name},
+		ID: jointoken.FormatID(token.Digest), Holder: m.getTokenHolder(token),
 		State: api.TokenUnused, CreatedBy: token.CreatedBy, ExpiresAt: token.ExpiresAt,
 	}
 	switch {
 	case token.Use != nil:
 		described.State, described.UsedAt, described.UsedFrom = api.TokenUsed, token.Use.Time, token.Use.Address
-	case token.IsRevoked || m.Daemon.Credentials.CheckChainRevocation(token.CreatorChain) != nil:
+	case token.IsRevoked || m.findVoidingRevocation(token) != "":
 		described.State = api.TokenRevoked
 	case !m.Repository.EstimateTime().Before(token.ExpiresAt):
 		described.State = api.TokenExpired
@@ -50,7 +65,7 @@ func (m *member) describeToken(token memberlog.JoinToken) api.JoinToken {
 	return described
 }
 
-func (m *member) handleTokenQuery(*http.Request) ([]api.JoinToken, error) {
+func (m *joinServer) handleTokenQuery(*http.Request) ([]api.JoinToken, error) {
 	state, _ := m.log.getState()
 	tokens := []api.JoinToken{}
 	for _, token := range state.JoinTokens {
@@ -59,7 +74,7 @@ func (m *member) handleTokenQuery(*http.Request) ([]api.JoinToken, error) {
 	return tokens, nil
 }
 
-func (m *member) checkTokenRequest(request *http.Request, input api.JoinTokenRequest) error {
+func (m *joinServer) checkTokenRequest(request *http.Request, input api.JoinTokenRequest) error {
 	switch lifetime, isRouter := input.Lifetime.Duration(), input.Role == identity.RoleRouter; {
 	case lifetime < time.Second || lifetime > maxTokenLifetime:
 		return httpapi.Errorf(http.StatusBadRequest, "lifetime %s is not between 1s and %s", lifetime, maxTokenLifetime)
@@ -72,7 +87,7 @@ func (m *member) checkTokenRequest(request *http.Request, input api.JoinTokenReq
 	return err
 }
 
-func (m *member) handleTokenRequest(request *http.Request, input api.JoinTokenRequest) (_ api.JoinToken, err error) {
+func (m *joinServer) handleTokenRequest(request *http.Request, input api.JoinTokenRequest) (_ api.JoinToken, err error) {
 	token := jointoken.Token{
 		Holder: identity.Identity{ASN: m.Settings.ASN, Role: input.Role, Name: input.Name}, Addresses: input.Addresses,
 		Pin: m.Daemon.Credentials.GetPin(),
@@ -83,10 +98,14 @@ func (m *member) handleTokenRequest(request *http.Request, input api.JoinTokenRe
 	if err := m.checkTokenRequest(request, input); err != nil {
 		return api.JoinToken{}, err
 	}
+	if err := m.tlsService.RefreshRevocations(request.Context()); err != nil {
+		return api.JoinToken{}, err
+	}
 	_, _ = rand.Read(token.Secret[:]) // It never fails.
 	author := m.newAuthor(request)
 	logged := memberlog.JoinToken{
 		Digest: token.Secret.ComputeDigest(), Role: input.Role, Name: input.Name, CreatedBy: author.Actor, MayReplace: input.Replace,
+		HolderRevokedAt: m.Daemon.Credentials.GetRevocationTime(token.Holder),
 	}
 	if logged.RouterASN, err = m.normalizeRouterASN(input.RouterASN); err != nil {
 		return api.JoinToken{}, err
@@ -120,7 +139,7 @@ func checkRouterName(state memberlog.State, token memberlog.JoinToken) error {
 	return nil
 }
 
-func (m *member) handleTokenRevocation(request *http.Request, input api.JoinTokenRevocation) (described api.JoinToken, err error) {
+func (m *joinServer) handleTokenRevocation(request *http.Request, input api.JoinTokenRevocation) (described api.JoinToken, err error) {
 	err = m.commitPlan(request.Context(), func(state memberlog.State) ([]authority.Event, error) {
 		index := slices.IndexFunc(state.JoinTokens, func(token memberlog.JoinToken) bool { return jointoken.FormatID(token.Digest) == input.ID })
 		if index < 0 {

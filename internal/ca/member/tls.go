@@ -18,6 +18,7 @@ func (m *member) openTLSService() *tlsauthority.Service {
 		return caller.Role == identity.RoleOperator && (caller.ASN == server.ASN || m.IsHosted() && caller.IsFederation())
 	}
 	httpapi.HandleJSON(m.Daemon.Mux, "POST "+api.PathTLSRevocations, rule, service.HandleRevocation)
+	(&joinServer{member: m, tlsService: service}).registerHandlers()
 	return service
 }
 

@@ -61,6 +61,10 @@ func (i Issuer) IssueCertificate(ctx context.Context, request identity.LeafReque
 		if err := authority.CheckRootNotRetired(trust.TLSUpdate); err != nil {
 			return err
 		}
+		holder := identity.Identity{ASN: authority.ASN(), Role: request.Role, Name: request.Name}
+		if err := authority.CheckStrictIssuanceQuota(holder); err != nil {
+			return &config.InputError{Err: err}
+		}
 		chain.CertificatePEM, err = CertifyKey(i.Directory, authority, request)
 		chain.RootPEM = authority.RootPEM()
 		return err

@@ -75,3 +75,23 @@ func TestIssuerRefusesInvalidRequests(t *testing.T) {
 	_, err := f.IssueCertificate(t.Context(), identity.LeafRequest{Role: identity.RoleCache, Name: "c", PublicKey: publicKey})
 	assert.Equal(t, http.StatusServiceUnavailable, httpapi.GetStatus(err))
 }
+
+func TestIssuerKeepsTheCertificatesOfOneNameRevocable(t *testing.T) {
+	f := newIssuerFixture(t)
+	certificatePEM := testutil.Must(f.otherHost.IssueLeaf(identity.RoleRouter, "r1")).CertificatePEM
+	for range 3300 { // Twice as many serial numbers exceed a member's share of the trust update.
+		require.NoError(t, f.otherHost.RecordCertificate(certificatePEM))
+	}
+	require.NoError(t, Save(f.Directory, f.otherHost))
+	publicKey, _, _ := identity.GenerateLeafKey()
+	_, err := f.IssueCertificate(t.Context(), identity.LeafRequest{Role: identity.RoleRouter, Name: "r1", PublicKey: publicKey})
+	assert.ErrorContains(t, err, "could not revoke more")
+}
+
+func TestRevocationCoversACertificateFromAHostWithALaterClock(t *testing.T) {
+	f := newIssuerFixture(t)
+	record := testutil.Must(identity.DescribeChain(testutil.Must(f.otherHost.IssueLeaf(identity.RoleOperator, "eve")).CertificatePEM))
+	record.IssuedAt = record.IssuedAt.Add(20 * time.Minute)
+	require.NoError(t, revokeHolder(f.otherHost, record.Identity, identity.Inventory{record}))
+	assert.True(t, f.otherHost.SelectRevoked()(record))
+}

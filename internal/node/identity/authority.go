@@ -213,6 +213,8 @@ type LeafRequest struct {
 	// Hosts are IP addresses and DNS names for standard HTTPS clients. Only the root can certify them; a member's authority omits them.
 	Hosts []string
 	Terms Terms
+	// SupersedesEarlier gives the certificate its holder's latest issue time, so that RevokeLeavesUntil can revoke all the others.
+	SupersedesEarlier bool
 }
 
 // SignLeaf returns the PEM certificate chain for request. An invalid request is a config.InputError. It is safe for concurrent use.
@@ -225,7 +227,11 @@ func (a *Authority) SignLeaf(request LeafRequest) ([]byte, error) {
 		return nil, config.InputErrorf("the public key is not an ECDSA P-256 key")
 	}
 	template := newTemplate(fmt.Sprintf("Pathseal %s %s", formatHost(a.asn), holder.Role), leafLifetime)
-	a.startAfterRevocation(template, holder.String())
+	if request.SupersedesEarlier {
+		setEarliestIssueTime(template, a.computeRevocationTime(holder.String()).Add(time.Second))
+	} else {
+		a.startAfterRevocation(template, holder.String())
+	}
 	request.Terms.applyTo(template)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}

@@ -34,7 +34,11 @@ func (a *Authority) getNextIssueTime(holder string) time.Time {
 
 // startAfterRevocation keeps an earlier revocation of holder from covering a new certificate.
 func (a *Authority) startAfterRevocation(template *x509.Certificate, holder string) {
-	if issuedAt := a.getNextIssueTime(holder); issuedAt.After(time.Now()) {
+	setEarliestIssueTime(template, a.getNextIssueTime(holder))
+}
+
+func setEarliestIssueTime(template *x509.Certificate, issuedAt time.Time) {
+	if issuedAt.After(time.Now()) {
 		template.Subject.OrganizationalUnit = []string{issueTimePrefix + issuedAt.UTC().Format(time.RFC3339)}
 	} else {
 		template.NotBefore = clock.SelectLater(template.NotBefore, issuedAt)

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"time"
 
 	"pathseal.example/pathseal/internal/node/keystore"
 )
@@ -48,6 +49,19 @@ func (c *Credentials) CheckChainRevocation(encoded [][]byte) error {
 		return err
 	}
 	return c.getMaterial().checkRevocation(chain)
+}
+
+// GetRevocationTime returns the time of the latest known subject entry of holder, or the zero time.
+// c must be from the member's authority that issues the certificates of holder.
+func (c *Credentials) GetRevocationTime(holder Identity) (revokedAt time.Time) {
+	material := c.getMaterial()
+	authority := material.chain[1]
+	for _, candidate := range material.memberLists[string(authority.SubjectKeyId)] {
+		if listed := candidate.times.getSubjectTime(holder.String()); listed.After(revokedAt) && isListOf(candidate.list, authority) {
+			revokedAt = listed
+		}
+	}
+	return revokedAt
 }
 
 // DecodeChain returns the DER certificates of a cert_file.

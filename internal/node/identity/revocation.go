@@ -57,8 +57,15 @@ func (a *Authority) RecordCertificate(certificatePEM []byte) error {
 }
 
 // CheckIssuanceQuota refuses a new identity of a member if a CRL of all its identities might then be too large to
-// publish. The quota applies here so that it need not refuse a revocation. It never refuses a renewal.
-func (a *Authority) CheckIssuanceQuota(holder Identity) error {
+// publish. The quota applies here so that it need not refuse a revocation. It never refuses a known identity.
+func (a *Authority) CheckIssuanceQuota(holder Identity) error { return a.checkQuota(holder, true) }
+
+// CheckStrictIssuanceQuota also refuses a known identity, each of whose certificates adds an entry. It is for requests from the network.
+func (a *Authority) CheckStrictIssuanceQuota(holder Identity) error {
+	return a.checkQuota(holder, false)
+}
+
+func (a *Authority) checkQuota(holder Identity, exemptsKnown bool) error {
 	// These bound the DER of a CRL entry, and what a subject entry adds to it besides the URI.
 	const entryBytes, extensionBytes = 40, 22
 	const quotaBytes = maxMemberListBytes/2 - 1<<10
@@ -77,8 +84,10 @@ func (a *Authority) CheckIssuanceQuota(holder Identity) error {
 		}
 		holders[issued.Holder] = true
 	}
-	if a.asn == FederationASN || holders[holder.String()] || listBytes <= quotaBytes {
+	if a.asn == FederationASN || exemptsKnown && holders[holder.String()] || listBytes <= quotaBytes {
 		return nil
+	} else if !exemptsKnown {
+		return fmt.Errorf("AS%d has so many TLS certificates that are valid or were revoked within a year that it could not revoke more", a.asn)
 	}
 	return fmt.Errorf("AS%d has %d TLS identities that are valid or were revoked within a year, and could not revoke more: "+
 		"reuse one of their names", a.asn, len(holders))
@@ -116,6 +125,12 @@ func (a *Authority) RevokeLeaves(role Role, name string) error {
 	return a.revokeSubject(holder.String())
 }
 
+// RevokeLeavesUntil revokes the certificates of holder with an issue time up to issuedUntil. A repetition revokes nothing more.
+func (a *Authority) RevokeLeavesUntil(holder Identity, issuedUntil time.Time) error {
+	a.addSubjectEntry(holder.String())
+	return a.revokeUntil(holder.String(), issuedUntil)
+}
+
 // HasMemberRecord reports whether an authority of network asn has been recorded or revoked.
 func (a *Authority) HasMemberRecord(asn uint32) bool {
 	return slices.ContainsFunc(a.issued, func(issued issuedCertificate) bool { return issued.Holder == formatHost(asn) })
@@ -126,14 +141,23 @@ func (a *Authority) RevokeMember(asn uint32) error { return a.revokeSubject(form
 
 // revokeSubject is revokeHolder with a subject entry.
 func (a *Authority) revokeSubject(holder string) error {
+	a.addSubjectEntry(holder)
+	return a.revokeHolder(holder)
+}
+
+func (a *Authority) addSubjectEntry(holder string) {
 	if !slices.ContainsFunc(a.issued, func(issued issuedCertificate) bool { return issued.Holder == holder && issued.isSubjectEntry() }) {
 		a.issued = append(a.issued, issuedCertificate{Holder: holder, Serial: computeSubjectSerial(holder).Bytes()})
 	}
-	return a.revokeHolder(holder)
 }
 
 // revokeHolder marks the records of holder as revoked, and signs a new CRL.
 func (a *Authority) revokeHolder(holder string) error {
+	return a.revokeUntil(holder, a.computeRevocationTime(holder))
+}
+
+// computeRevocationTime returns the time of a subject entry that covers every certificate of holder until now.
+func (a *Authority) computeRevocationTime(holder string) time.Time {
 	// Another copy of the authority may have issued a certificate after the previous revocation.
 	revokedAt := clock.SelectLater(time.Now().Add(-clockSkewMargin), a.getNextIssueTime(holder))
 	for _, issued := range a.issued {
@@ -141,8 +165,14 @@ func (a *Authority) revokeHolder(holder string) error {
 			revokedAt = issued.NotBefore
 		}
 	}
+	return revokedAt
+}
+
+// revokeUntil is revokeHolder for the records with an issue time up to revokedAt.
+func (a *Authority) revokeUntil(holder string, revokedAt time.Time) error {
 	for index := range a.issued {
-		if issued := &a.issued[index]; issued.Holder == holder && (issued.RevokedAt.IsZero() || issued.isSubjectEntry()) {
+		issued := &a.issued[index]
+		if issued.Holder == holder && (issued.RevokedAt.IsZero() && !issued.NotBefore.After(revokedAt) || issued.isSubjectEntry()) {
 			issued.RevokedAt = clock.SelectLater(issued.RevokedAt, revokedAt)
 		}
 	}

@@ -169,7 +169,7 @@ func (d *Dialer) openConnection(ctx context.Context, address string) (_ *upgrade
 	settings := d.options.Credentials.NewClientConfig(identity.AcceptRole(asn, identity.RoleCA))
 	settings.ServerName = identity.FormatServerName(asn)
 	secured := tls.Client(plain, settings)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+Path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+Path, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -63,7 +63,7 @@ type clientConnection struct {
 func NewRegistry(mux *httpapi.Mux, options RegistryOptions) *Registry {
 	r := &Registry{options: options, startedAt: time.Now(), routers: map[string]*routerState{}, changed: make(chan struct{})}
 	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
-	mux.HandleFunc("GET "+Path, httpapi.AllowSameNetwork(identity.RoleRouter), r.handleUpgrade)
+	mux.HandleFunc("POST "+Path, httpapi.AllowSameNetwork(identity.RoleRouter), r.handleUpgrade)
 	return r
 }
 

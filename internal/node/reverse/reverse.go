@@ -17,7 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-// Path is where a CA accepts the upgrade.
+// Path is where a CA accepts the upgrade. It is a POST, which is logged with its actor, because it decides who gets the router's keys.
 const Path = "/v1/router-connection"
 
 const (

@@ -171,7 +171,7 @@ func TestOnlyARouterAndACAOfOneNetworkConnect(t *testing.T) {
 	startRouter(t, federation.IssueCredentials(testASN, identity.RoleCache, "r1"), "", authority.address).waitForOutage(t, "is not authorized")
 	client := httpapi.NewClient(federation.IssueCredentials(testASN+1, identity.RoleRouter, "r1"), identity.AcceptAny)
 	defer client.Close()
-	require.Equal(t, http.StatusForbidden, httpapi.GetStatus(client.Get(t.Context(), authority.address+Path, nil)))
+	require.Equal(t, http.StatusForbidden, httpapi.GetStatus(client.Post(t.Context(), authority.address+Path, nil, nil)))
 }
 
 func TestRenewalReplacesTheConnectionAndRevocationEndsIt(t *testing.T) {

@@ -72,7 +72,7 @@ lacks_output config_differs pathseal health
 lacks_output lulea pathseal ca apply-config ca
 has_output 'already enrolled' create_token router lulea
 
-# New credentials keep the configuration, and the router uses them without a restart.
+# New credentials keep the configuration, and the router uses them without a restart. They revoke the earlier ones.
 cp -r joined before
 token=$(create_token router lulea --replace)
 has_output 'exists and would be kept' pathseal join "$token" --directory joined --originate 192.0.2.0/25
@@ -81,8 +81,11 @@ cmp before/router.toml joined/router.toml
 has_exit_code 1 cmp before/router-tls/key.pem joined/router-tls/key.pem
 has_reconnected() { pathseal view show lulea --server 127.0.2.2:8443 && (($(grep -c '"connected to the CA' joined/router.log) == 2)); }
 wait_until has_reconnected
+has_exit_code 1 pathseal health --server 127.0.2.10:8443 --credentials before/router-tls
+grep -q '"actor":"pathseal://as64500/router/lulea".*POST /v1/router-connection' as64500/ca.log
 
 # A copy of the credentials does not displace a connected router.
+cp joined/router-tls/* before/router-tls
 sed -i 's/127.0.2.2:/127.0.2.3:/; /^\[\[peer\]\]/,$d' before/router.toml; rm -r before/router-data
 start_daemon router before/router
 wait_until grep -q 'is already connected from' before/router.log
@@ -100,6 +103,46 @@ wait_until lacks_output 'lulea .*(active|standby|draining)' pathseal key list
 pathseal ca enrol-router lulea --dials-ca
 start_daemon router joined/router
 wait_until has_output 'lulea .*active' pathseal key list
+`)
+}
+
+func TestJoinUndoesNoRevocationAndReplacesARouter(t *testing.T) {
+	startGuideFederation(t).Run(joinFunctions + `
+# A revocation of the holder ends its earlier token, but not a later one.
+earlier=$(create_token operator bo)
+pathseal tls revoke operator bo
+later=$(create_token operator bo)
+is_refused 'revoked with the credentials of pathseal://as64500/operator/bo' "$earlier"
+has_output 'bo +revoked' pathseal token list
+
+# The hosts that lose a race get no certificate.
+joins=(); for index in 1 2 3 4; do pathseal join "$later" --directory racer$index & joins+=($!); done
+for join in "${joins[@]}"; do wait "$join" || true; done
+test "$(pathseal tls list | grep -cE 'bo .*valid')" = 1
+pathseal key list --credentials racer?
+
+# The files of another holder stay.
+cp -r as64501 other; rm -r other/tls
+has_exit_code 2 pathseal join "$(create_token operator cy)" --directory other
+cmp as64501/ca.pem other/ca.pem
+
+# The replaced host stays connected until the join, and the next key goes to its successor.
+join_router() { pathseal join "$(create_token router lulea "${@:3}")" --directory "$1" --listen "$2:1790" --api-listen "$2:8443"; }
+join_router old 127.0.2.2
+start_daemon router old/router
+wait_until has_output 'lulea .*active' pathseal key list
+timeout 60 pathseal rollover start lulea --emergency --quarantine --wait
+join_router new 127.0.2.3 --replace
+start_daemon router new/router
+timeout 60 pathseal rollover start lulea --wait
+count_keys() { grep -c '"POST /v1/signing-key"' "$1/router.log"; }
+test "$(count_keys old) $(count_keys new)" = "1 1"
+
+# A decommissioned router does not return with its name.
+pathseal ca decommission-router lulea
+join_router third 127.0.2.4
+has_exit_code 1 pathseal health --server 127.0.2.10:8443 --credentials new/router-tls
+test "$(pathseal tls list | grep -cE 'lulea .*valid')" = 1
 `)
 }
 
@@ -147,6 +190,7 @@ stop_daemon as64500/ca; start_daemon ca as64500/ca
 check_tokens
 pathseal ca takeover standby
 check_tokens
+has_output 'operator +bo .*valid' pathseal tls list
 for directory in as64500 standby; do stop_daemon $directory/ca; done
 has_output 'no CA of AS64500 has accepted' pathseal join "$late" --directory refused --wait 100ms
 test ! -e refused

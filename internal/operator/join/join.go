@@ -45,7 +45,7 @@ func Run(ctx context.Context, token jointoken.Token, options Options) (Result, e
 	// Each token has a key of its own, so that a host never keeps one that may have leaked.
 	keyPath := filepath.Join(files.credentialsDirectory, "join-"+jointoken.FormatID(token.Secret.ComputeDigest())+".pem")
 	result := Result{Holder: token.Holder, CredentialsDirectory: files.credentialsDirectory, ConfigFile: files.configFile}
-	if result.IsConfigKept, err = files.checkExistingFiles(token.Holder); err != nil {
+	if result.IsConfigKept, err = files.checkExistingFiles(token.Holder, keyPath); err != nil {
 		return Result{}, err
 	}
 	if result.IsConfigKept && !options.Settings.isZero() && !pathExists(keyPath) {

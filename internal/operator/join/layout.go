@@ -69,10 +69,18 @@ func newLayout(role identity.Role, directory string) (files layout, err error) {
 }
 
 // checkExistingFiles accepts only the files of an earlier join of holder, whose credentials are replaced.
-func (l layout) checkExistingFiles(holder identity.Identity) (hasConfig bool, err error) {
+func (l layout) checkExistingFiles(holder identity.Identity, keyPath string) (hasConfig bool, err error) {
 	credentials := identity.NewFiles(l.credentialsDirectory)
-	if existing, _, _ := credentials.ReadHolder(); existing != holder && pathExists(credentials.KeyFile.String()) {
-		return false, config.InputErrorf("%s exists and is not the key of %s: choose another --directory", credentials.KeyFile, holder)
+	foreignFiles := []config.Path{credentials.KeyFile, credentials.CertFile, credentials.CAFile}
+	if existing, _, _ := credentials.ReadHolder(); existing == holder {
+		foreignFiles = nil
+	} else if pathExists(keyPath) { // The interrupted join may have written the CAFile.
+		foreignFiles = foreignFiles[:2]
+	}
+	for _, path := range foreignFiles {
+		if info, err := os.Stat(path.String()); err == nil && !info.IsDir() {
+			return false, config.InputErrorf("%s exists and does not belong to %s: choose another --directory", path, holder)
+		}
 	}
 	if l.configFile == "" || !pathExists(l.configFile) {
 		return false, nil

@@ -1,0 +1,111 @@
+package tlsauthority
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// HandleRevocation serves api.PathTLSRevocations.
+func (s *Service) HandleRevocation(request *http.Request, revocation api.TLSRevocation) (result api.TLSRevocationResult, err error) {
+	holder := identity.Identity{ASN: s.Daemon.Credentials.Identity().ASN, Role: revocation.Role, Name: revocation.Name}
+	if err := holder.Validate(); err != nil {
+		return result, httpapi.Errorf(http.StatusBadRequest, "%w", err)
+	}
+	httpapi.DescribeWrite(request, "identity", holder.String())
+	if holder.Role == identity.RoleCA {
+		return result, httpapi.Errorf(http.StatusForbidden, "the credentials of a CA are revoked only in its authority directory")
+	}
+	err = s.applyRevocation(request.Context(), func(authority *identity.Authority) error {
+		result.IsRecorded = s.hasRecord(authority, holder)
+		if err := authority.CheckIssuanceQuota(holder); err != nil && !result.IsRecorded {
+			return httpapi.Errorf(http.StatusBadRequest, "%s has no certificate, and %w", holder, err)
+		}
+		inventory, _ := s.Log.GetInventory()
+		return revokeHolder(authority, holder, inventory)
+	})
+	return result, err
+}
+
+// revokeHolder also covers the certificates in inventory that a host with a later clock has issued.
+func revokeHolder(authority *identity.Authority, holder identity.Identity, inventory identity.Inventory) error {
+	err := authority.RevokeLeaves(holder.Role, holder.Name)
+	for _, record := range inventory {
+		if err == nil && record.Identity == holder && !authority.SelectRevoked()(record) {
+			err = authority.RevokeLeavesUntil(holder, record.IssuedAt)
+		}
+	}
+	return err
+}
+
+// HasCertificate reports whether the directory or the log has the record of a certificate of holder.
+func (s *Service) HasCertificate(holder identity.Identity) (bool, error) {
+	authority, err := identity.LoadAuthority(s.Directory)
+	return err == nil && s.hasRecord(authority, holder), err
+}
+
+func (s *Service) hasRecord(authority *identity.Authority, holder identity.Identity) bool {
+	inventory, _ := s.Log.GetInventory()
+	_, isRecorded := authority.FindLeafRecord(holder)
+	return isRecorded || slices.ContainsFunc(inventory, func(record identity.CertificateRecord) bool { return record.Identity == holder })
+}
+
+// RevokeEarlierLeaves revokes the certificates that the holder of chainPEM got before it, which had identity.LeafRequest.SupersedesEarlier.
+func (s *Service) RevokeEarlierLeaves(ctx context.Context, chainPEM []byte) error {
+	record, err := identity.DescribeChain(chainPEM)
+	if err != nil {
+		return err
+	}
+	return s.applyRevocation(ctx, func(authority *identity.Authority) error {
+		return authority.RevokeLeavesUntil(record.Identity, record.IssuedAt.Add(-time.Second))
+	})
+}
+
+// RefreshRevocations gives the daemon's credentials every revocation that the repository has acknowledged.
+func (s *Service) RefreshRevocations(ctx context.Context) error {
+	trust, err := s.readTrust(ctx)
+	if err != nil {
+		return err
+	}
+	return s.Daemon.Credentials.ApplyTrustUpdate(trust.TLSUpdate)
+}
+
+// applyRevocation calls revoke within Update, and returns once the repository has the result.
+func (s *Service) applyRevocation(ctx context.Context, revoke func(*identity.Authority) error) error {
+	var revoking *identity.Authority
+	err := Update(ctx, s.Directory, func(authority *identity.Authority) error {
+		revoking = authority
+		if err := authority.ImportRevocations(s.Daemon.Credentials.GetTrustUpdate()); err != nil {
+			return err
+		}
+		return revoke(authority)
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	if err := s.publishRevocations(ctx, revoking); err != nil {
+		return httpapi.Errorf(http.StatusServiceUnavailable, "the revocation is recorded but not confirmed; repeat it: %w", err)
+	}
+	return nil
+}
+
+func (s *Service) publishRevocations(ctx context.Context, authority *identity.Authority) error {
+	if err := s.Repository.AddTrust(ctx, api.Trust{TLSUpdate: authority.ExportTrustUpdate()}); err != nil {
+		return err
+	}
+	trust, err := s.ReadTrust(ctx)
+	if err != nil {
+		return err
+	} else if !authority.IsPublishedIn(trust.TLSUpdate) {
+		return errors.New("the repository has skipped it")
+	}
+	return s.Daemon.Credentials.ApplyTrustUpdate(trust.TLSUpdate)
+}
