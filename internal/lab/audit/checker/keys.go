@@ -47,6 +47,8 @@ type key struct {
 	publicKey               []byte
 	certificateSerial       string
 	publication, revocation keyChange
+	// issuedAt, in whole seconds, is set only if the first event of the key is its recovery from the CA's record of a pending publication.
+	issuedAt time.Time
 	// activatedAt is when its router switched to it, and retiringAt when the first rollover that replaces it started.
 	activatedAt, retiringAt time.Time
 	// isEmergencyKey means that an emergency activated the key, possibly before every router had it.
@@ -76,6 +78,7 @@ func (h *History) indexKeyEvents(events []api.KeyEvent) {
 			}
 		}
 	}
+	h.indexUnloggedRequests(events)
 	h.indexOrders()
 	for _, r := range h.rollovers {
 		if !r.Emergency {
@@ -103,6 +106,21 @@ func (h *History) indexKeyEvents(events []api.KeyEvent) {
 	}
 	slices.SortFunc(h.published, func(a, b *key) int { return a.publication.position.Compare(b.publication.position) })
 	slices.SortFunc(h.revoked, func(a, b *key) int { return a.revocation.position.Compare(b.revocation.position) })
+}
+
+// indexUnloggedRequests sets key.issuedAt. An emergency does not wait for the event log, so a crash can lose an effective request.
+func (h *History) indexUnloggedRequests(events []api.KeyEvent) {
+	for _, event := range events {
+		if k := h.keys[event.KeyID]; k != nil && event.Type == api.EventKeyRecovered && event.Key != nil &&
+			event.Key.State == api.KeyPublishing && !k.publication.requestedAt.Before(event.Time) {
+			k.issuedAt = event.Key.ExpiresAt.Add(-model.RouterCertificateLifetime)
+		}
+	}
+}
+
+// wasIssuedBy reports whether the key's CA had requested its publication, or signed its certificate, by at.
+func (k *key) wasIssuedBy(at time.Time) bool {
+	return k.publication.wasRequestedBy(at) || !k.issuedAt.IsZero() && !k.issuedAt.After(at)
 }
 
 func (h *History) applyKeyEvent(event *api.KeyEvent) {

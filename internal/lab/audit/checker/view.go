@@ -32,7 +32,7 @@ func (c *RouterChecker) evaluateView(previous, view *transition.Event) {
 	for _, added := range view.AddedKeys {
 		c.findings.Counts[P1].Checked++
 		k := c.keys[added.KeyID]
-		if k == nil || !bytes.Equal(k.publicKey, added.PublicKey) || !k.publication.wasRequestedBy(c.now.Add(c.clockSkew)) {
+		if k == nil || !bytes.Equal(k.publicKey, added.PublicKey) || !k.wasIssuedBy(c.now.Add(c.clockSkew)) {
 			c.addViolation(P1, "the view holds key %s of AS%d, which that network's CA had not published", added.SKI, added.ASN)
 		}
 	}
