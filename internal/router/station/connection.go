@@ -231,7 +231,8 @@ func (c *connection) encodeAnnouncements(tx *rib.ReadTx, path rib.PathID, source
 		OnlyToCustomer: stored.OnlyToCustomer, OriginatorID: c.received.OriginatorID, ClusterList: stored.ClusterList,
 		ASPath: bgpsec.AppendASPath(stored.ASPath, stored.Hops), Transitive: stored.Transitive,
 	}
-	encoding, isEncoded := bgp.Encoding{FourByteASN: true, Internal: isPostPolicy || source.IsInternal()}, false
+	encoding := bgp.Encoding{FourByteASN: true, Internal: isPostPolicy || source.IsInternal()}
+	var isEncoded bool
 	if c.updates, isEncoded = bgp.AppendAnnouncements(c.updates, encoding, &attributes, nextHop, c.announced); !isEncoded {
 		encoding.ExtendedMessages = true
 		c.updates, isEncoded = bgp.AppendAnnouncements(c.updates, encoding, &attributes, nextHop, c.announced)
