@@ -11,8 +11,12 @@ import (
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
-// A record that dequeueResigns adds weighs leafWeight, or routeWeight if it needs a signature. Each word of its routes weighs 1.
-const leafWeight = 12
+// A record that dequeueResigns adds weighs leafWeight, or routeWeight if it needs a signature, and at least attestationWeight for each
+// attestation. Each scanned group, word of routes and hop of a new path weighs 1.
+const (
+	leafWeight        = 11
+	attestationWeight = 3
+)
 
 // resignDequeue is the part of a batch that dequeues re-signs a set at a time.
 type resignDequeue struct {
@@ -79,7 +83,7 @@ func (b *batch) dequeueResigns(tx *rib.ReadTx, selected lane, set rib.SetID) {
 		b.write.words = append(b.write.words, dequeued.setWord)
 	}
 	b.write.routeCount += members.Count()
-	b.weight += len(b.memberWords)
+	b.weight += len(b.memberWords) + len(b.scan.Groups)
 }
 
 // findResignable returns the prefixes of word that can be dequeued from a lane, and for which the peer needs only a re-sign.
@@ -133,7 +137,7 @@ func (b *batch) addResignItems(tx *rib.ReadTx, set rib.SetID, queued *queuedMemb
 	resignedOnce, unchanged := queued.resigned, queued.all
 	resignedOnce.Subtract(&queued.resignedRepeatedly)
 	unchanged.Subtract(&queued.resigned)
-	setPosition, itemCount := int32(noItem), len(b.items)
+	setPosition, itemCount, attestationCount := int32(noItem), len(b.items), len(b.attestations)
 	for slot := range b.scan.Groups {
 		scanned := &b.scan.Groups[slot]
 		if !scanned.Members.Overlaps(&queued.all) {
@@ -161,7 +165,7 @@ func (b *batch) addResignItems(tx *rib.ReadTx, set rib.SetID, queued *queuedMemb
 	if b.signsTrees {
 		weight = leafWeight
 	}
-	b.weight += (len(b.items) - itemCount) * weight
+	b.weight += max((len(b.items)-itemCount)*weight, (len(b.attestations)-attestationCount)*attestationWeight)
 	return members
 }
 
@@ -174,7 +178,7 @@ func (b *batch) findResignGroup(tx *rib.ReadTx, path rib.PathID) uint16 {
 	}
 	s := b.sender
 	*cached = uint16(len(b.groups))
-	b.weight++
+	b.weight += tx.CountHops(path)
 	added := pool.ExtendSlice(&b.groups)
 	added.resignedPath, added.isSigned = path, true
 	tx.LoadAccepted(path, &added.Attributes)

@@ -19,7 +19,7 @@ const (
 	// With fewer senders, or fewer routes in a batch, storing it costs more than it can save.
 	minSharingSenderCount = 3
 	minSharedRouteCount   = 64
-	// maxSharedWeight bounds the memory of all stored batches to about 30 MB.
+	// maxSharedWeight bounds the memory of all stored batches. A unit of weight has 15 bytes in most tables, and at most about 60.
 	maxSharedWeight = 2 << 20
 	// maxVariantCount is the number of stored batches that can start with the same set.
 	maxVariantCount     = 4
@@ -47,9 +47,9 @@ type sharedResigns struct {
 // resignForm is what senders must have in common, besides their prepending, in order to share messages.
 type resignForm struct {
 	// key is nil for a sender that adds no hop.
-	key        *SigningKey
-	bgpsec     familySet
-	signsTrees bool
+	key                    *SigningKey
+	bgpsec                 familySet
+	sendsTrees, signsTrees bool
 }
 
 // sharedSignature holds the start of one of the router's signatures in the messages, and the end of its input.
@@ -129,10 +129,11 @@ type resignSharing struct {
 }
 
 func (b *batch) getResignForm() resignForm {
-	if !b.sender.isSigning() {
-		return resignForm{bgpsec: b.sender.bgpsec}
+	form := resignForm{bgpsec: b.sender.bgpsec, sendsTrees: b.sender.sendsTrees}
+	if b.sender.isSigning() {
+		form.key, form.signsTrees = b.key, b.signsTrees
 	}
-	return resignForm{b.key, b.sender.bgpsec, b.signsTrees}
+	return form
 }
 
 // reuseResigns dequeues the routes of a stored batch that starts with set, if the sender has all of them queued alike.
