@@ -52,13 +52,14 @@ func (f *peerFallback) isActive() bool { return f.unknownKey.Load() != nil }
 // runFallback feeds each peer's state machine and carries out its decisions.
 func (r *router) runFallback(ctx context.Context) error {
 	firstViewDeadline := clock.Now() + r.computeViewWait()
-	var announced []model.KeyID
+	var announced, announcedExpiring []model.KeyID
 	wasFresh := false
 	for {
 		current := r.views.getAppliedSnapshot()
 		freshTime := current.getFreshTime()
-		if isFresh := freshTime > 0; isFresh != wasFresh || !slices.Equal(announced, current.missingKeys) {
-			announced, wasFresh = current.missingKeys, isFresh
+		isFresh, expiring := freshTime > 0, r.listExpiringPeerKeys(current)
+		if isFresh != wasFresh || !slices.Equal(announced, current.missingKeys) || !slices.Equal(announcedExpiring, expiring) {
+			announced, announcedExpiring, wasFresh = current.missingKeys, expiring, isFresh
 			r.announceMissingKeys()
 		}
 		if current.view == nil {

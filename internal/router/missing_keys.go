@@ -57,7 +57,16 @@ func (l *link) listNamedKeys(current *validationSnapshot) []model.KeyID {
 	return sortedset.New(slices.Concat(current.missingKeys, expiring[:min(len(expiring), maxAnnouncedKeyCount/2)]), model.KeyID.Compare)
 }
 
-// announceMissingKeys follows a change of the applied snapshot's missingKeys or freshness.
+// listExpiringPeerKeys returns the keys that listNamedKeys adds for any peer.
+func (r *router) listExpiringPeerKeys(current *validationSnapshot) (ids []model.KeyID) {
+	now := view.ReadClocks()
+	for _, p := range r.peers.listPeers() {
+		ids = append(ids, current.view.ListExpiringKeys(p.config.ASN, r.cycle, now)...)
+	}
+	return ids
+}
+
+// announceMissingKeys follows a change of the applied snapshot's missingKeys, its freshness or listExpiringPeerKeys.
 func (r *router) announceMissingKeys() {
 	for _, established := range r.peers.listLinks() {
 		notify.Send(established.missingKeys.changed)
@@ -129,7 +138,7 @@ func (l *link) exchangeMissingKeys() {
 	}
 }
 
-// evaluateMissingKeys tells the signer of the peer's list. If that has a key which the router has signed with, it returns
+// evaluateMissingKeys tells the signer of the peer's list. If that has a key which the router may sign with, it returns
 // those of the network's keys in current that the list has.
 func (l *link) evaluateMissingKeys(current *validationSnapshot) (rejected []model.KeyID, hasFirstList bool) {
 	r := l.peer.router

@@ -80,6 +80,33 @@ func TestRouterNamesAnExpiringKeyOnlyToItsOwnNetwork(t *testing.T) {
 	upstream.waitForMissingKeys(h.originKey, h.key)
 }
 
+func TestRouterStopsNamingARenewedKeyAtOnce(t *testing.T) {
+	h, upstream, _, _ := startSigner(t, time.Hour)
+	h.upstreamKey.expiresAt = time.Now().Add(time.Hour)
+	h.publishKeys(h.upstreamKey, h.key)
+	upstream.waitForMissingKeys(h.originKey, h.upstreamKey)
+	h.upstreamKey.expiresAt = time.Now().Add(24 * time.Hour)
+	h.publishKeys(h.upstreamKey, h.key)
+	upstream.waitForMissingKeys(h.originKey)
+}
+
+func TestRouterDoesNotResumeSigningForAPeerThatStillNamesItsKey(t *testing.T) {
+	h, upstream, downstream, _ := startSigner(t, time.Hour)
+	h.key.expiresAt = time.Now().Add(time.Hour)
+	h.publishKeys(h.originKey, h.upstreamKey, h.key)
+	downstream.waitForRoutes(2, nil)
+	downstream.sendMissingKeys(h.key)
+	downstream.waitForPathKeys(1, h.upstreamKey)
+
+	h.key.expiresAt = time.Now().Add(24 * time.Hour)
+	h.publishKeys(h.originKey, h.upstreamKey, h.key)
+	waitForValue(t, "signing key", h.key.ski, func() model.SKI { return h.getStatus().SigningSKI })
+	upstream.announceRoutes(2, 3, h.upstreamKey)
+	downstream.waitForRoutes(3, nil)
+	downstream.sendAndWait(fallback.AppendMissingKeys(nil, listKeyIDs([]*testKey{h.key}), nil))
+	downstream.waitForRoutes(3, h.key)
+}
+
 func TestFirstTableOfAStaleRouterThatDoesNotSignHasPathKeys(t *testing.T) {
 	h := newHarness(t, 2*time.Second)
 	h.startSigningRouter(nil)

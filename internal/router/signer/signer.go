@@ -149,14 +149,14 @@ func (s *Signer) SelectKey(current *view.View, now view.Instant) (selection Sele
 
 // ReportRevocations takes the keys of the router's network that a peer names as revoked. Unless a refresh refutes that
 // within the refresh timeout, SelectKey no longer chooses the key in use under a stale view. isNew means that SelectKey is due, and
-// isAffected that the peer names a key which the router has signed with and not replaced. now is a value of clock.Now.
+// isAffected that the peer names a key which the router may sign with, now or later. now is a value of clock.Now.
 func (s *Signer) ReportRevocations(isNamed func(model.SKI) bool, now time.Duration) (isNew, isAffected bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if isNew = s.inUse != nil && s.inUse.SKI != s.reportedSKI && isNamed(s.inUse.SKI); isNew {
 		s.reportedSKI, s.reportedAt = s.inUse.SKI, now
 	}
-	return isNew, s.holdsReportedKey() && isNamed(s.reportedSKI)
+	return isNew, slices.ContainsFunc(s.getCandidates(), func(key *Key) bool { return isNamed(key.SKI) })
 }
 
 // holdsReportedKey requires mutex.
