@@ -85,6 +85,18 @@ func TestOrderRevokesAKeyInUseOnlyAtItsDeadline(t *testing.T) {
 	}
 }
 
+func TestOrderEndsASwitchAtItsDeadlineDuringACallToTheRouter(t *testing.T) {
+	h := newOrderHarness(t)
+	h.blockedPhase = api.PhaseSwitch
+	h.followLedger()
+	h.unreachable = true
+	h.runUntil(h.deadline.Add(-time.Second))
+	h.checkPhase(orderedID, api.PhaseSwitch)
+	h.now = h.deadline
+	h.Advance(h.now)
+	h.checkPhase(orderedID, api.PhaseRevoke)
+}
+
 func TestOrderRevokesTheKeyOfAStoppedRouterOnceItHasDrained(t *testing.T) {
 	h := newOrderHarness(t)
 	h.unreachable, h.router.SigningSKI = true, model.SKI{}

@@ -126,7 +126,9 @@ func (m *Machine) abortSwitch(r *Rollover, now time.Time) bool {
 		r.SwitchResult = api.SwitchWithheld
 	case !r.Emergency:
 		return false
-	case !m.contact.reachable && !m.contact.failedAt.Before(m.computeContactDeadline(r)):
+	case !m.contact.reachable && !m.contact.failedAt.Before(m.computeContactDeadline(r)),
+		// An order's deadline does not wait for the timeout of one more call.
+		!m.contact.reachable && !m.contact.failedAt.IsZero() && r.isOrdered() && !now.Before(r.OrderDeadline):
 		r.SwitchResult = api.SwitchUnreachable
 	case m.lacksEmergencyKey(r) && !now.Before(m.computeSwitchDeadline(r)):
 		r.SwitchResult = api.SwitchTimeout
