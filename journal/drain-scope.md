@@ -51,6 +51,7 @@ cut-off router restarted its session for the fallback. An emergency then ended a
 A router now reports which sessions ended by its hold timer, BFD or the link. Only those say anything about the routers behind the peer. After a closed connection the peer itself
 gets 1 s to report, since it may be retaining routes. That costs a drain 1 s right after a kill, and up to 180 s if a router dies together with its only peers and their connections close.
 `knownissues/scripts/session-reset-ends-emergency-drain` lost the routes in 5 of 5 runs before, and in 0 of 5 after.
+A report that takes longer than that second still ends an emergency's drain early (`knownissues/scripts/late-report-of-reset-ends-drain`). A longer wait would delay every drain after a kill by as much.
 
 ## The model
 

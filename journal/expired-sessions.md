@@ -63,3 +63,14 @@ The 60-router run of [the gates' entry](island-gates.md), on two shared cores bu
 
 `bench failures --seed 70917 --duration 3m` with its 330 processes on two shared cores, at a load of 250 to 600, failed twice, with 10,365 and 51,796 violations of P2 and none of another promise.
 The one that was traced is a fault's own UPDATE, which took 15.4 s to the next router; the audit matches a change with its cause for 14.8 s. The others were not traced, so these runs neither show nor exclude a loss.
+
+Two later runs were traced in full. Each had 120 routers (`continental` at scale 0.02, 5,000 prefixes), 100 rollovers and all its processes on one core. Their logs were audited a second time by a build whose only
+change was a base settle time of 40 s instead of 10 s. That build is not committed, since a longer window is an exemption.
+
+| Seed | Median of scheduled rollovers | Violations of P2 | With 40 s | Routes that became `invalid` or `retired`, or whose predecessor expired |
+|---|---|---|---|---|
+| 70917 | 58 s | 588 | 0 | 0 |
+| 70918, beside a busy loop | 105 s | 21,666 | 1 | 0 |
+
+So those violations are changes from faults and churn that took longer than the window to reach the next router. The remaining one is the withdrawal of a best external route that its receiver had not selected,
+43 s after the route's arrival. No key caused a loss in either run, and `bench failures` still fails its audit at that load.
