@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,16 +31,32 @@ type RequestRecord struct {
 	Rollover     *api.RolloverRequest `json:"rollover,omitempty"`
 	// RevokedSKI is set, without Node, for a revocation that goes to the replicas and so can precede its CA's event.
 	RevokedSKI model.SKI `json:"revoked_ski,omitzero"`
+	// IsRefusal means that the replicas have refused the preceding revocation of RevokedSKI.
+	IsRefusal bool `json:"refusal,omitempty"`
 }
 
-// ReadRequests returns the request log in the order of writing.
-func (m *Inventory) ReadRequests() ([]RequestRecord, error) {
-	return ReadLines(m.ResolvePath(requestLogName), Version, func(record *RequestRecord) int { return record.Version })
+// ReadRequests returns the request log in the order of writing, without the revocations that the replicas have refused.
+func (m *Inventory) ReadRequests() (requests []RequestRecord, err error) {
+	records, err := ReadLines(m.ResolvePath(requestLogName), Version, func(record *RequestRecord) int { return record.Version })
+	for _, record := range records {
+		if !record.IsRefusal {
+			requests = append(requests, record)
+			continue
+		}
+		for index, request := range slices.Backward(requests) {
+			if request.RevokedSKI == record.RevokedSKI {
+				requests = slices.Delete(requests, index, index+1)
+				break
+			}
+		}
+	}
+	return requests, err
 }
 
-// RecordRevocation appends the request to revoke the key ski at the replicas.
-func (m *Inventory) RecordRevocation(ski model.SKI) error {
-	return m.appendLine(requestLogName, RequestRecord{Version: Version, Time: time.Now(), Path: revocation.PathRequest, RevokedSKI: ski})
+// RecordRevocation appends the request to revoke the key ski at the replicas or, if isRefusal is true, their refusal.
+func (m *Inventory) RecordRevocation(ski model.SKI, isRefusal bool) error {
+	return m.appendLine(requestLogName,
+		RequestRecord{Version: Version, Time: time.Now(), Path: revocation.PathRequest, RevokedSKI: ski, IsRefusal: isRefusal})
 }
 
 // requestRecorder is an http.RoundTripper that appends each command to the request log before it

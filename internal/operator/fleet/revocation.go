@@ -28,6 +28,9 @@ const (
 
 var errReplicasNotAsked = errors.New("no replica was asked")
 
+// refusalStatuses are those with which a replica answers a revocation that it does not store.
+var refusalStatuses = []int{http.StatusBadRequest, http.StatusForbidden, http.StatusNotFound, http.StatusNotImplemented}
+
 // KeyRevocation is the result of RevokeKey.
 type KeyRevocation struct {
 	api.Key
@@ -124,7 +127,7 @@ func (f *Fleet) revokeAtReplicas(
 		var cancel context.CancelCauseFunc
 		ctx, cancel = context.WithCancelCause(ctx)
 		defer cancel(nil)
-		recordOnce := sync.OnceValue(func() error { return f.RecordRevocation(request.SKI) })
+		recordOnce := sync.OnceValue(func() error { return f.RecordRevocation(request.SKI, false) })
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
 			if err := recordOnce(); err != nil {
 				cancel(err)
@@ -140,6 +143,9 @@ func (f *Fleet) revokeAtReplicas(
 	receipt, err = client.RevokeKey(ctx, sent)
 	if errors.Is(err, context.Canceled) {
 		err = cmp.Or(context.Cause(ctx), err)
+	}
+	if f.RecordRevocation != nil && slices.Contains(refusalStatuses, httpapi.GetStatus(err)) {
+		err = errors.Join(err, f.RecordRevocation(request.SKI, true))
 	}
 	return receipt, err
 }

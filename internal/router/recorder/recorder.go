@@ -126,8 +126,17 @@ func (r *Recorder) recordChange(tx *rib.Tx, prefix bgp.Prefix, change rib.Change
 	includesSignatures := isSampled && change.Current.State != model.RouteAbsent
 	r.addRoute(&tx.ReadTx, transition.KindRoute, cmp.Or(change.Current, change.Previous), includesSignatures, transition.Route{
 		Prefix: prefix.Netip(), Peer: change.Source.Name(), PreviousState: change.Previous.State, State: change.Current.State,
-		Cause: tx.Cause(), SignaturesOnly: change.SignaturesOnly, WasUsable: change.WasUsable, Usable: change.Usable,
+		Cause: getCause(tx, change), SignaturesOnly: change.SignaturesOnly, WasUsable: change.WasUsable, Usable: change.Usable,
 	})
+}
+
+// getCause returns the cause of change. The migration to new ROAs can be the first to revalidate a pending route, but only a key
+// makes that usable.
+func getCause(tx *rib.Tx, change rib.Change) transition.Cause {
+	if tx.Cause() == transition.CauseOrigin && change.Previous.State == model.RoutePending && change.Current.State.IsUsable() {
+		return transition.CauseKeyAdded
+	}
+	return tx.Cause()
 }
 
 // OnPackedResign implements rib.Observer. It records the sampled routes, and counts the others.

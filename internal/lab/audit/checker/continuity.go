@@ -148,11 +148,6 @@ func lacksKey(state model.RouteState) bool {
 	return state == model.RoutePending || state == model.RouteInvalid
 }
 
-// endsKeyWait reports whether a pending route has become usable. A view that brings its key and changes a ROA records the latter cause.
-func endsKeyWait(route *transition.Route) bool {
-	return route.PreviousState == model.RoutePending && route.State == model.RouteValid && route.Usable
-}
-
 // findCause classifies the KindRoute record that applyRecord was last given.
 func (c *logChecker) findCause(route *transition.Route) cause {
 	c.observeInjections(route)
@@ -160,8 +155,11 @@ func (c *logChecker) findCause(route *transition.Route) cause {
 		return cause{}
 	}
 	peer := c.findPeer(route.Peer)
+	if peer != nil && route.State == model.RoutePending {
+		peer.lastPendingAt = c.now
+	}
 	switch {
-	case route.SignaturesOnly && route.WasUsable && (isVerified(route.State) || changesOnlyPathKeys(route)):
+	case isHarmlessResign(route):
 		return cause{}
 	case route.Peer == "":
 		return cause{reason: c.explainOrigination(), needsReason: true}
@@ -171,14 +169,14 @@ func (c *logChecker) findCause(route *transition.Route) cause {
 		return cause{reason: peer.resetReason, peer: peer, needsReason: true}
 	case c.isInjected(route):
 		return cause{reason: ReasonForgery, needsReason: true}
-	case route.Cause == transition.CauseOrigin && !endsKeyWait(route):
+	case route.Cause == transition.CauseOrigin:
 		return cause{reason: c.explainOriginState(route), needsReason: true}
 	case route.Cause == transition.CausePolicy || route.Cause == transition.CauseNextHop:
 		return cause{reason: c.explainCommand(), needsReason: true}
 	case route.Cause == transition.CauseMalformed:
 		c.addViolation(P2, "UPDATE from %s was treated as malformed", route.Peer)
 		return cause{}
-	case isRetirement(route):
+	case isRetirement(route) || route.SignaturesOnly && route.State == model.RouteRetired && route.WasUsable:
 		return cause{reason: peer.noteImpairment(c.evaluateRetirement(route)), changesSigning: true}
 	case route.State == model.RoutePending && route.Usable:
 		return cause{reason: ReasonPredecessor}
@@ -190,9 +188,12 @@ func (c *logChecker) findCause(route *transition.Route) cause {
 	return c.findUpdateCause(route, peer)
 }
 
-// changesOnlyPathKeys reports whether a record with SignaturesOnly leaves an unsigned route in use.
-func changesOnlyPathKeys(route *transition.Route) bool {
-	return route.Usable && route.PreviousState == model.RouteUnsigned && route.State == model.RouteUnsigned
+// isHarmlessResign reports whether a route in use has changed only in keys and signatures, and not to a lower state.
+// The keys of an unsigned route are its path keys.
+func isHarmlessResign(route *transition.Route) bool {
+	return route.SignaturesOnly && route.WasUsable && (route.State == model.RouteValid ||
+		route.State == model.RouteRetired && route.PreviousState != model.RouteValid ||
+		route.State == model.RouteUnsigned && route.PreviousState == model.RouteUnsigned && route.Usable)
 }
 
 // findUpdateCause classifies a usable route that came, went or changed at the peer's instigation.

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -99,10 +100,39 @@ func (c *RouterChecker) checkOverdueKeys(view *transition.Event) {
 	}
 }
 
-// findOrderDeadline returns the deadline of the order of r. An order that the ledger lacks has none.
-func (h *History) findOrderDeadline(r *rollover) time.Time {
-	if index := slices.IndexFunc(h.orders, func(order *ledger.Order) bool { return order.ID == r.Order }); index >= 0 {
-		return h.orders[index].Deadline
+// findOrderedStart returns the time from which the deadlines of an emergency count for r, which is part of an order.
+// That is the order's request, unless an input of the lab can have held a gate, which then waits until the order's deadline.
+func (h *History) findOrderedStart(r *rollover, end time.Time) time.Time {
+	index := slices.IndexFunc(h.orders, func(order *ledger.Order) bool { return order.ID == r.Order })
+	if index < 0 {
+		return r.StartedAt
 	}
-	return time.Time{}
+	order := h.orders[index]
+	end = cmp.Or(r.RevocationAcknowledgedAt, clock.SelectEarlier(end, r.endedAt))
+	if h.routers[r.Router] == nil || h.mayHaveHeldGates(order.Request.At, end) {
+		return clock.SelectLater(r.StartedAt, order.Deadline.Add(-time.Duration(emergencyRevocationCycles*float64(h.cycle))))
+	}
+	if slices.ContainsFunc(h.rolloversByRouter[r.Router], func(other *rollover) bool {
+		return other.Emergency && other.StartedAt.Before(r.StartedAt) && other.endedAt.After(order.Request.At)
+	}) {
+		return r.StartedAt // It has waited for that emergency.
+	}
+	return order.Request.At
+}
+
+// mayHaveHeldGates reports whether the lab's caches poll, or whether a fault, an injected UPDATE or a command to a router can have
+// delayed a gate from start to end. A gate awaits a silent router for two cycles.
+func (h *History) mayHaveHeldGates(start, end time.Time) bool {
+	start = start.Add(-2*h.cycle - h.GetRecoveryTime())
+	for _, forgeries := range h.forgeries {
+		if h.hasFaultAmong(forgeries, start, end, func(*fault) bool { return true }) {
+			return true
+		}
+	}
+	for _, commands := range h.commands {
+		if commands.overlapsPeriod(h.clampToAuditedPeriod(start, end), end) {
+			return true
+		}
+	}
+	return !h.inventory.Push || h.hasFault(start, end, func(*fault) bool { return true })
 }

@@ -57,15 +57,30 @@ func TestOrderExemptsLessThanAnEmergency(t *testing.T) {
 	})
 }
 
-func TestOrderedEmergencyMeetsTheOrdersDeadline(t *testing.T) {
-	finishAt := func(second int) func(*testLab) {
+func TestOrderedEmergencyHasTheOrdersDeadlineOnlyIfAnInputCanHoldItsGates(t *testing.T) {
+	finishAt := func(second int, addInput func(*testLab)) func(*testLab) {
 		return func(l *testLab) {
+			l.inventory.Push = true
+			addInput(l)
 			l.addOrder(9)
 			r := l.finishEmergency(second, second+5)
 			r.Order, r.OrderDeadline = "o", makeTime(900)
 		}
 	}
-	runLogCases(t, []logCase{{"on time", "", finishAt(400)}, {"late", "P4: had not revoked", finishAt(403)}})
+	addNothing := func(*testLab) {}
+	pauseRouter := func(start int) func(*testLab) {
+		return func(l *testLab) {
+			l.addFault(start, start+10, inventory.FaultRecord{Type: faultPause, Nodes: []string{"router:r1"}})
+		}
+	}
+	runLogCases(t, []logCase{
+		{"0.6 cycle after the order", "", finishAt(110, addNothing)},
+		{"later without an input", "P4: had not revoked", finishAt(113, addNothing)},
+		{"later before a fault", "P4: had not revoked", finishAt(113, pauseRouter(120))},
+		{"at the deadline after a fault", "", finishAt(400, pauseRouter(60))},
+		{"at the deadline without push", "", finishAt(400, func(l *testLab) { l.inventory.Push = false })},
+		{"past the deadline after a fault", "P4: had not revoked", finishAt(403, pauseRouter(60))},
+	})
 }
 
 func TestOrderExemptsADowngradeOnlyAfterItsStagingTimedOut(t *testing.T) {

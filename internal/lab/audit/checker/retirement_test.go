@@ -31,6 +31,15 @@ func TestRouteUnderRetiredKey(t *testing.T) {
 			l.retireUsedKey(model.RouteValid)
 		}},
 		{"drain skipped no router", "P2: while it was in use", func(l *testLab) { l.retireUsedKey(model.RouteValid) }},
+		{"re-sign under the key follows its revocation", "P2: while it was in use", func(l *testLab) {
+			l.stageNewKey()
+			l.addRoute(102, l.signRoute(l.newKey, l.originKey))
+			l.revokeKey(110, l.oldKey)
+			l.addView(111, nil, l.oldKey)
+			route := l.signRoute(l.oldKey, l.originKey)
+			route.State = model.RouteRetired
+			l.addRoute(112, route)
+		}},
 		{"stolen key", "P4: no scheduled rollover revoked", func(l *testLab) { l.retireUsedKey(model.RouteValid).Emergency = true }},
 		{"forged route", "P1: does not verify", func(l *testLab) {
 			skipRouter(l)

@@ -75,9 +75,8 @@ func EvaluateCAs(history *History, end time.Time) *Findings {
 		if r.Phase == api.PhaseDone {
 			history.checkRevokedKeys(findings, r, request.AllKeys || request.Quarantine)
 		}
-		if r.Order != "" { // Its revocation is due at the order's deadline.
-			limit := time.Duration(emergencyRevocationCycles * float64(history.cycle))
-			startedAt = clock.SelectLater(startedAt, history.findOrderDeadline(r).Add(-limit))
+		if r.Order != "" {
+			startedAt = history.findOrderedStart(r, end)
 		}
 		if request.Emergency {
 			history.checkEmergencyDeadlines(findings, r, Interval{startedAt, end})

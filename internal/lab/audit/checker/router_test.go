@@ -182,6 +182,19 @@ func TestP2(t *testing.T) {
 			l.addKeyEvent(110, api.EventSigningSwitched, l.newKey)
 			l.resetSession(120)
 		}},
+		{"cut off with a pending route", "router_cut_off", func(l *testLab) {
+			l.addPartition(90, 130, scopeView, "router:r3")
+			l.addKeyEvent(110, api.EventSigningSwitched, l.newKey)
+			route := l.signRoute(l.newKey, l.originKey)
+			route.State = model.RoutePending
+			l.addRoute(111, route)
+			l.resetSession(120)
+		}},
+		{"cut off without a pending route", "P2: session with r2", func(l *testLab) {
+			l.addPartition(90, 130, scopeView, "router:r3")
+			l.addKeyEvent(110, api.EventSigningSwitched, l.newKey)
+			l.resetSession(120)
+		}},
 		{"cut off from a key that does not sign", "P2: session with r2", func(l *testLab) {
 			l.addPartition(90, 130, scopeView, "router:r2")
 			l.resetSession(120)
@@ -192,6 +205,21 @@ func TestP2(t *testing.T) {
 			l.addFault(110, 130, inventory.FaultRecord{Type: faultCrash, Nodes: []string{"router:r1", "replica:0"}})
 			l.resetSession(120)
 		}},
+	})
+}
+
+func TestChangeOfPathKeysExemptsNoLossDowngradeOrSelection(t *testing.T) {
+	newChange := func(previous, next model.RouteState) transition.Route {
+		return transition.Route{
+			Prefix: testPrefix, Peer: "r2", Hops: []transition.Hop{{ASN: 2}, {ASN: 1}},
+			PreviousState: previous, State: next, SignaturesOnly: true, WasUsable: true, Usable: next.IsUsable(),
+		}
+	}
+	runLogCases(t, []logCase{
+		{"route stays unsigned", "", func(l *testLab) { l.addRoute(110, newChange(model.RouteUnsigned, model.RouteUnsigned)) }},
+		{"downgrade", "P2: valid to unsigned", func(l *testLab) { l.addRoute(110, newChange(model.RouteValid, model.RouteUnsigned)) }},
+		{"loss", "P2: is invalid", func(l *testLab) { l.addRoute(110, newChange(model.RouteUnsigned, model.RouteInvalid)) }},
+		{"selection", "P2: was re-signed", func(l *testLab) { l.addChange("r3", 110, newChange(model.RouteUnsigned, model.RouteUnsigned)) }},
 	})
 }
 

@@ -20,6 +20,8 @@ type peerState struct {
 	transferDeadline time.Time
 	// impairmentReason is why a route from the peer was last rejected or downgraded. It exempts the route's return.
 	impairmentReason Reason
+	// lastPendingAt is when the router last recorded a pending route from the peer.
+	lastPendingAt time.Time
 	// powerLosses holds the periods in which the peer's records can be missing because its host was about to lose power.
 	powerLosses Intervals
 	// earliestSendTime is inboundLink.getEarliestSendTime of receivedAt, in Unix milliseconds.
@@ -106,7 +108,7 @@ func (c *logChecker) evaluateSession(event *transition.Event) {
 		peer.resetReason = ReasonFault
 	case peer.hasRecentCommand() || c.explainCommand() != ReasonNone:
 		peer.resetReason = ReasonPolicy
-	case c.router.Signing && peer.node.Signing && (c.mayUseFallback(c.router) || c.mayUseFallback(peer.node)):
+	case c.router.Signing && peer.node.Signing && (c.mayUseFallback(c.router, peer.lastPendingAt) || c.mayUseFallback(peer.node, c.now)):
 		peer.resetReason = ReasonCutOff // The unsigned fallback is a graceful restart.
 	case !previous.BGPsec && c.router.Signing && peer.node.Signing && c.isAudited:
 		peer.resetReason = ReasonUpgrade
@@ -119,15 +121,17 @@ func (c *logChecker) evaluateSession(event *transition.Event) {
 }
 
 // mayUseFallback reports whether faults have recently cut router off for a cycle, since its view can be a cycle older,
-// or from before the publication of a key that signs now.
-func (c *logChecker) mayUseFallback(router *inventory.Node) bool {
+// or from before the publication of a key that signs now. The latter needs a pending route on the session since that publication.
+// Only the log of router has lastPendingAt, so the check of the session's other end passes the current time.
+func (c *logChecker) mayUseFallback(router *inventory.Node, lastPendingAt time.Time) bool {
 	periods, start := c.cutOffPeriods[router], c.now.Add(-c.processingTime)
 	if !periods.overlapsPeriod(start, c.now) {
 		return false
 	}
 	cutOffAt := periods[periods.findIndex(start)].Start
 	for _, k := range c.keys {
-		if k.publication.acknowledgedAt.After(cutOffAt) && !k.activatedAt.IsZero() && k.activatedAt.Before(c.now) {
+		if k.publication.acknowledgedAt.After(cutOffAt) && !k.activatedAt.IsZero() && k.activatedAt.Before(c.now) &&
+			lastPendingAt.After(k.publication.requestedAt.Add(-c.clockSkew)) {
 			return true
 		}
 	}
