@@ -9,6 +9,7 @@ Bug 152, found by a model tester.
 **Fix.** Either the event loop or the timeout decides the outcome, whichever comes first. A hung disk also no longer holds the
 loop that long.
 
-**Test.** `TestReloadThatTimesOutIsNeverApplied` fails without the fix.
+**Test.** `TestEnqueueThatTimesOutIsNeverApplied` fails without the fix. The move to the member's log deleted the first test, and wrote the outbox
+without a timeout: the reload then hung, and took effect when the disk returned. The write of the outbox now decides in the same way.
 
 **Cost.** None.

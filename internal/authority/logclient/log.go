@@ -95,6 +95,7 @@ type Log[State any] struct {
 	repository atomic.Pointer[Repository]
 	// commitSlot holds a value during each commit.
 	commitSlot chan struct{}
+	outbox     outboxWriter
 }
 
 // Open returns a Log whose view is the copy on disk. It does not contact the repository.

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/node/durable"
@@ -37,6 +39,14 @@ type outboxFile struct {
 	Events       []authority.Event `json:"events"`
 }
 
+// outboxWriter bounds the time for which Enqueue waits for the disk.
+type outboxWriter struct {
+	mutex  sync.Mutex
+	writer durable.TimeoutWriter
+	// unconfirmedName is that of the file that is being written. The outbox omits it, because Enqueue can still fail.
+	unconfirmedName atomic.Pointer[string]
+}
+
 func (l *Log[State]) getOutboxPrefix() string {
 	return strings.TrimSuffix(formatFileName(l.options.ID), ".log") + "-"
 }
@@ -50,7 +60,11 @@ func (l *Log[State]) listOutbox() (names []string, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
+	unconfirmedName := l.outbox.unconfirmedName.Load()
 	for _, entry := range entries {
+		if unconfirmedName != nil && entry.Name() == *unconfirmedName {
+			continue
+		}
 		if strings.HasPrefix(entry.Name(), l.getOutboxPrefix()) && strings.HasSuffix(entry.Name(), outboxExtension) {
 			names = append(names, entry.Name())
 		}
@@ -59,7 +73,7 @@ func (l *Log[State]) listOutbox() (names []string, err error) {
 }
 
 // Enqueue stores events in the outbox, from which the next Synchronize of any process on this directory commits them.
-// An event is skipped if another commit changes its subject first.
+// An event is skipped if another commit changes its subject first. After an error, also that of durable.WriteTimeout, none is committed.
 func (l *Log[State]) Enqueue(events ...authority.Event) error {
 	if l.options.Directory == "" {
 		return errors.New("a log without a directory has no outbox")
@@ -77,19 +91,46 @@ func (l *Log[State]) Enqueue(events ...authority.Event) error {
 	if err != nil {
 		return err
 	}
+	l.outbox.mutex.Lock()
+	defer l.outbox.mutex.Unlock()
+	// Either the write or its timeout decides the outcome, whichever comes first.
+	var isDecided atomic.Bool
+	var writeErr error
+	timeoutErr := l.outbox.writer.RunWrite(l.options.Directory, func() error {
+		defer l.outbox.unconfirmedName.Store(nil)
+		path, err := l.createOutboxFile(content)
+		writeErr = err
+		if isLate := isDecided.Swap(true); (isLate || err != nil) && path != "" && os.Remove(path) == nil {
+			_ = durable.SyncDirectory(l.options.Directory) // The caller gets the earlier error.
+		}
+		return nil
+	})
+	if !isDecided.Swap(true) {
+		return timeoutErr
+	}
+	return writeErr
+}
+
+// createOutboxFile returns the path of the file that it may have created, also with an error.
+func (l *Log[State]) createOutboxFile(content []byte) (path string, err error) {
 	for {
+		l.outbox.unconfirmedName.Store(nil)
 		names, err := l.listOutbox()
 		if err != nil {
-			return err
+			return "", err
 		}
 		var number uint64
 		if len(names) > 0 {
 			number, _ = strconv.ParseUint(strings.TrimSuffix(names[len(names)-1][len(l.getOutboxPrefix()):], outboxExtension), 10, 64)
 		}
 		name := fmt.Sprintf("%s%012d%s", l.getOutboxPrefix(), number+1, outboxExtension)
-		err = durable.CreateFile(filepath.Join(l.options.Directory, name), content, 0o600)
-		if !errors.Is(err, fs.ErrExist) || slices.Contains(names, name) {
-			return errors.Join(err, durable.ApplyDirectoryOwner(l.options.Directory))
+		if slices.Contains(names, name) {
+			return "", fmt.Errorf("queued request %s: %w", name, fs.ErrExist)
+		}
+		path = filepath.Join(l.options.Directory, name)
+		l.outbox.unconfirmedName.Store(&name)
+		if err = durable.CreateFile(path, content, 0o600); !errors.Is(err, fs.ErrExist) {
+			return path, errors.Join(err, durable.ApplyDirectoryOwner(l.options.Directory))
 		}
 	}
 }

@@ -44,8 +44,11 @@ type Host interface {
 
 var current Host = linux{}
 
-// Install replaces the host of the process. It must precede every other call of this package.
-func Install(replacement Host) { current = replacement }
+// Install replaces the host of the process, and returns the previous one. It must precede every other call of this package.
+func Install(replacement Host) (previous Host) {
+	previous, current = current, replacement
+	return previous
+}
 
 // Dial opens a TCP connection to address with the settings of dialer.
 func Dial(ctx context.Context, dialer *net.Dialer, address string) (Conn, error) {
