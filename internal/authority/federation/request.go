@@ -173,9 +173,10 @@ func (d *decision) changeEnrolment(certified Certification) {
 	addChange := func(kind ledger.Kind, decidedAt time.Time, data any) {
 		d.addEvent(ledger.Entry{Kind: kind, EnrolmentSKI: d.EnrolmentSKI, OccurredAt: decidedAt}, data)
 	}
-	// Such a key is from a rollover that a recovery has lost.
+	// Such a key is from a rollover that a recovery has lost. A later request may have confirmed the current key, whose end would be final.
+	isOvertaken := slices.ContainsFunc(d.member.Requests, func(other Setting[string]) bool { return other.DecidedAt.After(d.decidedAt) })
 	if key := certified.Key; !enrolment.HasKey(key.SKI) && !d.member.IsKeyEnded(key.SKI, d.EnrolmentSKI) &&
-		d.decidedAt.After(enrolment.Keys.DecidedAt) {
+		d.decidedAt.After(enrolment.Keys.DecidedAt) && !isOvertaken {
 		d.addEvent(ledger.Entry{Kind: ledger.KindMemberCertified, SKI: key.SKI, EnrolmentSKI: d.EnrolmentSKI}, certification{Key: key})
 		for _, replaced := range enrolment.Keys.Value {
 			d.addEvent(ledger.Entry{Kind: ledger.KindCAKeyReplaced, SKI: replaced.SKI}, nil)
@@ -222,10 +223,10 @@ func (d *decision) revokeTLSKeys(keys ...TLSKey) {
 	}
 }
 
-// revokeMember revokes the enrolment that the request names, and the current one unless that is later than the request.
+// revokeMember revokes the enrolment that the request names, and the latest one unless that is later than the request.
 func (d *decision) revokeMember() {
 	d.revokeEnrolment(d.EnrolmentSKI)
-	if d.member.IsCertified() && d.member.Enrolment.SKI != d.EnrolmentSKI && d.decidedAt.After(d.member.AdmittedAt) {
+	if d.member.Enrolment.SKI != d.EnrolmentSKI && d.decidedAt.After(d.member.AdmittedAt) {
 		d.revokeEnrolment(d.member.Enrolment.SKI)
 	}
 	if d.decidedAt.After(d.member.AdmittedAt) {

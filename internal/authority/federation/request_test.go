@@ -1,0 +1,169 @@
+package federation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+)
+
+const requestASN = 64500
+
+// requestFixture decides the requests of hosts with exact clocks for one member. An hour passes before each step.
+type requestFixture struct {
+	*simulation
+	enrolmentSKI model.SKI
+}
+
+// newRequestFixture enrols the member.
+func newRequestFixture(t *testing.T) *requestFixture {
+	f := &requestFixture{simulation: newSimulation(t, 0, nil)}
+	f.members = nil // commitEvents then compares with no model.
+	f.enrolMember()
+	return f
+}
+
+// createRevocation returns the request of a host whose copy is known.
+func (f *requestFixture) createRevocation(known State) Request {
+	f.now = f.now.Add(time.Hour)
+	return NewRequest(f.generateKey().SKI.String(), requestASN, f.now, known, known)
+}
+
+func (f *requestFixture) createCertification(ski model.SKI) Request {
+	request := f.createRevocation(f.state)
+	request.EnrolmentSKI = f.enrolmentSKI
+	request.Certification = &Certification{Key: Key{SKI: ski}, Validity: Validity{f.now, f.now.Add(certificateLifetime)}}
+	return request
+}
+
+func (f *requestFixture) commitRequests(requests ...Request) (events []authority.Event) {
+	f.now = f.now.Add(time.Hour)
+	events, _ = f.state.DecideRequests(requests, Clock{Now: f.now})
+	f.commitEvents(events...)
+	return events
+}
+
+func (f *requestFixture) enrolMember() {
+	f.enrolmentSKI = f.generateKey().SKI
+	f.commitRequests(f.createCertification(f.enrolmentSKI))
+}
+
+func (f *requestFixture) stageNextKey() model.SKI {
+	f.now = f.now.Add(time.Hour)
+	key := f.generateKey()
+	f.commitEvents(NewSuccessorCertification(requestASN, f.enrolmentSKI, key, f.now))
+	return key.SKI
+}
+
+func (f *requestFixture) completeRollover() model.SKI {
+	previous, next := f.state.Members[requestASN].Enrolment.Keys.Value[0].SKI, f.stageNextKey()
+	f.commitEvents(NewKeyReplacement(requestASN, previous, f.now))
+	return next
+}
+
+func (f *requestFixture) requireKeys(expected ...model.SKI) {
+	f.t.Helper()
+	var actual []model.SKI
+	for _, key := range f.state.Members[requestASN].Enrolment.Keys.Value {
+		actual = append(actual, key.SKI)
+	}
+	require.Equal(f.t, expected, actual)
+	require.ElementsMatch(f.t, expected, f.ledger.GetMember(requestASN).CAKeys)
+}
+
+func TestLaterCertificationRepairsALostRollover(t *testing.T) {
+	for name, selectKey := range map[string]func(*requestFixture) model.SKI{
+		"no rollover":                func(f *requestFixture) model.SKI { return f.generateKey().SKI },
+		"rollover to the same key":   (*requestFixture).completeRollover,
+		"rollover to an earlier key": func(f *requestFixture) model.SKI { f.completeRollover(); return f.generateKey().SKI },
+		"another key is staged":      func(f *requestFixture) model.SKI { f.stageNextKey(); return f.generateKey().SKI },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRequestFixture(t)
+			ski := selectKey(f)
+			ofOtherLostKey := f.createCertification(f.generateKey().SKI)
+			f.commitRequests(f.createCertification(ski))
+			f.requireKeys(ski)
+			f.commitRequests(ofOtherLostKey, f.createCertification(f.enrolmentSKI))
+			f.requireKeys(ski)
+		})
+	}
+}
+
+func TestCertificationOfALostRolloverDoesNotReplaceALaterKey(t *testing.T) {
+	f := newRequestFixture(t)
+	queued := f.createCertification(f.generateKey().SKI)
+	ski := f.completeRollover()
+	f.commitRequests(queued)
+	f.requireKeys(ski)
+}
+
+func TestRenewalOfEitherKeyDoesNotEndARollover(t *testing.T) {
+	f := newRequestFixture(t)
+	current := f.completeRollover()
+	staged := f.stageNextKey()
+	f.commitRequests(f.createCertification(current), f.createCertification(staged))
+	f.requireKeys(current, staged)
+}
+
+func TestQueuedRenewalOfAReplacedKeyAppliesToItsSuccessor(t *testing.T) {
+	f := newRequestFixture(t)
+	queued := f.createCertification(f.enrolmentSKI)
+	ski := f.completeRollover()
+	f.commitRequests(queued)
+	f.requireKeys(ski)
+	require.WithinDuration(t, queued.Certification.Validity.NotAfter, f.state.Members[requestASN].Enrolment.Validity.NotAfter, 0)
+}
+
+func TestRevocationStartsAtTheFirstCommandOfAnyHost(t *testing.T) {
+	for name, test := range map[string]struct{ isRepeatedAtFirstHost, isEnrolledAgain, firstHostLacksMember bool }{
+		"repeated at the standby":    {},
+		"repeated and enrolled":      {isEnrolledAgain: true},
+		"twice, then enrolled":       {isRepeatedAtFirstHost: true, isEnrolledAgain: true},
+		"directory lacks the member": {firstHostLacksMember: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRequestFixture(t)
+			revokedSKI, known := f.enrolmentSKI, f.state
+			if test.firstHostLacksMember {
+				known = State{}
+			}
+			queued := []Request{f.createRevocation(known)}
+			if test.isRepeatedAtFirstHost {
+				queued = append(queued, f.createRevocation(known))
+			}
+			f.commitRequests(f.createRevocation(f.state))
+			if test.isEnrolledAgain {
+				f.enrolMember()
+			}
+			f.commitRequests(queued...)
+			member := f.ledger.GetMember(requestASN)
+			require.WithinDuration(t, queued[0].RequestedAt, member.Revocations[0].SuspectedAt, 0)
+			require.Len(t, member.Revocations, 1+len(member.RepeatedRevocationPositions))
+			require.Equal(t, []model.SKI{revokedSKI}, member.RevokedEnrolments)
+			require.Equal(t, test.isEnrolledAgain, f.state.Members[requestASN].IsCertified())
+			require.Empty(t, f.commitRequests(queued...))
+		})
+	}
+}
+
+func TestRevocationDoesNotStartAtACommandBeforeTheEnrolment(t *testing.T) {
+	for _, knowsMember := range []bool{false, true} {
+		f := newRequestFixture(t)
+		earlier := f.createRevocation(map[bool]State{true: f.state}[knowsMember])
+		f.enrolMember()
+		later := f.createRevocation(f.state)
+		f.commitRequests(later, earlier)
+		member := f.ledger.GetMember(requestASN)
+		require.True(t, member.IsRevoked())
+		for _, entry := range f.commits[len(f.commits)-1] {
+			if entry.Kind == ledger.KindMemberRevoked && entry.EnrolmentSKI == f.enrolmentSKI {
+				require.WithinDuration(t, later.RequestedAt, entry.OccurredAt, 0)
+			}
+		}
+	}
+}
