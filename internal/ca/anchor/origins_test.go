@@ -240,6 +240,46 @@ func TestCopiesOutliveARecoveryThatBringsBackEarlierROAs(t *testing.T) {
 	}
 }
 
+func TestCopiesOutliveARepeatedRevocation(t *testing.T) {
+	f := newOriginsFixture(t)
+	f.revokeMember()
+	f.expectRetained(firstPrefix, secondPrefix)
+	f.originSelector = newOriginSelector(f.cycle) // The repository no longer has the member's objects.
+	f.now = f.now.Add(time.Hour)
+	f.revokeMember()
+	f.expectRetained(firstPrefix, secondPrefix)
+}
+
+func TestCopiesFollowARevocationThatAnEarlierProcessPublishedAlone(t *testing.T) {
+	f := newOriginsFixture(t)
+	f.revokeMember()
+	f.originSelector = newOriginSelector(f.cycle)
+	f.applyChanges(publication.DiffObjects(nil, f.objects))
+	f.expectRetained(firstPrefix, secondPrefix)
+}
+
+func TestCopiesDoNotReturnAfterTheMemberHasPublishedAndWithdrawnROAs(t *testing.T) {
+	for name, isRevoked := range map[string]bool{"revoked": true, "expiring": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newOriginsFixture(t)
+			f.now = f.now.Add(7 * originsDay)
+			if isRevoked {
+				f.revokeMember()
+				f.certifyMember(testutil.Must(rpki.GenerateKey()), firstPrefix, secondPrefix)
+			}
+			f.expectRetained(firstPrefix, secondPrefix)
+			f.now = f.now.Add(time.Hour)
+			f.publishROA(firstPrefix)
+			f.expectRetained()
+			f.now = f.now.Add(time.Hour)
+			f.publishROA()
+			f.originSelector = newOriginSelector(f.cycle) // Another host takes over.
+			f.applyChanges(publication.DiffObjects(nil, f.objects))
+			f.expectRetained()
+		})
+	}
+}
+
 func TestCopiesOfAnEarlierReleaseAreAdoptedOnce(t *testing.T) {
 	f := newOriginsFixture(t)
 	payloads := f.listPayloads(originsASN, []*rpki.Certificate{f.member.Certificate}, f.now)
