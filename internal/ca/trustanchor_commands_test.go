@@ -14,7 +14,11 @@ type anchorCommands struct{ *anchor.TrustAnchor }
 func (c anchorCommands) projectState() anchor.Projection { return testutil.Must(c.ProjectState()) }
 
 func (c anchorCommands) CertifyMember(request []byte, asn uint32, prefixes []netip.Prefix, additionalASNs ...uint32) ([]byte, error) {
-	return c.TrustAnchor.CertifyMember(c.projectState(), request, asn, prefixes, additionalASNs...)
+	key, err := anchor.ParseMemberRequest(request, asn)
+	if err != nil {
+		return nil, err
+	}
+	return c.QueueCertification(c.projectState(), anchor.Admission{ASN: asn, Key: key, Prefixes: &prefixes, AdditionalASNs: &additionalASNs})
 }
 
 // ReplaceMember keeps each list that is nil.

@@ -148,16 +148,6 @@ func (s *state) withEntries(command *ledgerCommand) *state {
 	return &next
 }
 
-// hasLaterEntry reports whether the ledger has an entry after position that the authority of network asn must follow.
-func (s *state) hasLaterEntry(asn uint32, position uint64) bool {
-	query := ledger.Query{After: position, Member: asn}
-	if asn == 0 {
-		query.Kinds = ledger.FederationKinds
-	}
-	entries, _ := s.Ledger.ListEntries(query, 1)
-	return len(entries) > 0
-}
-
 // checkLogQuota refuses merge if the log of a member would grow beyond its quota.
 func (s *state) checkLogQuota(id authority.ID, merge authority.Merge) error {
 	chain := s.getLog(id).Chain

@@ -117,12 +117,8 @@ func TestOperatorsEmergencyEntersTheLogButCannotBeLiftedWithoutTheCA(t *testing.
 	log := members[0].openLog(members[0].client)
 	operator := c.newOperatorClient(firstASN, allReplicas...)
 	quarantine := ledger.Entry{Kind: ledger.KindQuarantined, Member: firstASN, Router: "r0", Reason: "stolen"}
-	seed := setValue("name", "value")
-	seed.LedgerPosition = testutil.Must(operator.ReadLedgerPosition(t.Context()))
 	testutil.Must(operator.AppendEntries(t.Context(), quarantine))
-	require.ErrorIs(t, attemptCommit(t, log, seed), logclient.ErrLedgerChanged)
-	seed.LedgerPosition = testutil.Must(operator.ReadLedgerPosition(t.Context()))
-	require.NoError(t, attemptCommit(t, log, seed))
+	require.NoError(t, attemptCommit(t, log, setValue("name", "value")))
 
 	quarantine.Router = "r1"
 	position := testutil.Must(operator.AppendEntries(t.Context(), quarantine)).Position

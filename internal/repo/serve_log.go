@@ -172,9 +172,8 @@ func (s *writeServer) buildLogWrite(current *state, write *logWrite, result *pub
 		return nil, nil
 	}
 	result.IsConflict = log.Chain.GetHash() != write.Head
-	result.IsLedgerChanged = write.LedgerPosition != 0 && current.hasLaterEntry(asn, write.LedgerPosition)
 	issuers, err := s.validator.getLogIssuers(current)
-	if err = cmp.Or(err, current.checkMayAppend(asn)); err != nil || result.IsConflict || result.IsLedgerChanged {
+	if err = cmp.Or(err, current.checkMayAppend(asn)); err != nil || result.IsConflict {
 		return nil, err
 	}
 	proposal := &command{ASN: asn, Lease: current.getPublisher(asn).Lease.ID}

@@ -21,7 +21,7 @@ import (
 
 const (
 	pathMessages = "/v1/replicas/messages"
-	// parameterBatchNumber holds messageBatch.number. A replica of release 0.2 neither sends nor reads it.
+	// parameterBatchNumber holds messageBatch.number.
 	parameterBatchNumber = "number"
 	maxInflightBatches   = 4
 	// A batch above maxConcurrentBatchBytes holds its successors back, because its timeout assumes the whole link.

@@ -22,9 +22,6 @@ import (
 
 const maxPollWait = 20 * time.Second
 
-// ErrLedgerChanged refuses a Change whose LedgerPosition is outdated.
-var ErrLedgerChanged = errors.New("the ledger has a later entry about this authority")
-
 // Options configures a Log.
 type Options[State any] struct {
 	ID         authority.ID
@@ -63,15 +60,13 @@ type Change[State any] struct {
 	Events []authority.Event
 	// Seed is the state before Events. It starts a log, and is required exactly if View.Revision is 0.
 	Seed *State
-	// LedgerPosition, unless it is 0, is where the caller has read the ledger. A later entry about the authority gives ErrLedgerChanged.
-	LedgerPosition uint64
 	// Objects and UploadID are as for publication.Client.PublishUpload.
 	Objects  []publication.Change
 	UploadID uint64
 	// Record and Routers, unless they are nil, replace the authority's record and its list of routers.
 	Record  []byte
 	Routers *[]api.EnrolledRouter
-	// WithoutLease is allowed with only Events, Seed and LedgerPosition.
+	// WithoutLease is allowed with only Events and Seed.
 	WithoutLease bool
 
 	// isForced adds a commit even without events.
@@ -162,7 +157,7 @@ func (l *Log[State]) synchronize(ctx context.Context, wait time.Duration) (View[
 }
 
 // Commit applies the result of buildChange, which it calls again after a conflicting commit. An empty Change commits nothing.
-// A *ledger.Refusal, a *publication.RefusalError and ErrLedgerChanged are definite. After another error the change may still take effect.
+// A *ledger.Refusal and a *publication.RefusalError are definite. After another error the change may still take effect.
 func (l *Log[State]) Commit(ctx context.Context, buildChange func(View[State]) (Change[State], error)) (Result[State], error) {
 	return l.commitSnapshot(ctx, func(base *snapshot[State]) (Change[State], error) { return buildChange(base.view) })
 }
@@ -203,7 +198,7 @@ func (l *Log[State]) writeChange(
 	ctx context.Context, base *snapshot[State], change *Change[State],
 ) (_ Result[State], isConflict bool, err error) {
 	write := publication.LogWrite{
-		Log: l.options.ID, Head: base.chain.GetHash(), LedgerPosition: change.LedgerPosition, WithoutLease: change.WithoutLease,
+		Log: l.options.ID, Head: base.chain.GetHash(), WithoutLease: change.WithoutLease,
 		Objects: change.Objects, UploadID: change.UploadID, Routers: change.Routers,
 	}
 	if change.Record != nil {
@@ -224,8 +219,6 @@ func (l *Log[State]) writeChange(
 	answer, err := (*l.repository.Load()).WriteLog(ctx, write)
 	switch {
 	case err != nil || answer.IsConflict:
-	case answer.IsLedgerChanged:
-		err = ErrLedgerChanged
 	case answer.LedgerRefusal != nil:
 		err = answer.LedgerRefusal
 	case answer.ObjectRefusal != nil:

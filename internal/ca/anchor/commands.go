@@ -243,14 +243,3 @@ func (t *TrustAnchor) QueueRevocation(known Projection, asn uint32, tlsKeys ...f
 	request.FormerTLSKeys = tlsKeys
 	return writeVersionedJSON(t.directory.formatRequestPath(request), request)
 }
-
-// CertifyMember is QueueCertification for a member whose TLS authority is certified elsewhere, as in a lab.
-func (t *TrustAnchor) CertifyMember(
-	known Projection, requestPEM []byte, asn uint32, prefixes []netip.Prefix, additionalASNs ...uint32,
-) ([]byte, error) {
-	key, err := ParseMemberRequest(requestPEM, asn)
-	if err != nil {
-		return nil, config.InputErrorf("certificate request: %w", err)
-	}
-	return t.QueueCertification(known, Admission{ASN: asn, Key: key, Prefixes: &prefixes, AdditionalASNs: &additionalASNs})
-}

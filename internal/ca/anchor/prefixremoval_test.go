@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const day = 24 * time.Hour
+
 func TestRemovalDeadlineCountsFromFirstAnnouncementAcrossTakeovers(t *testing.T) {
 	f := newOriginsFixture(t)
 	current := f.member.Certificate

@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	day            = 24 * time.Hour
 	memberLifetime = tlsauthority.DefaultMemberLifetime
 
 	// MaxMemberASNCount limits the ASNs of one member.

@@ -37,8 +37,7 @@ func (m *member) handleDryRun(request *http.Request, input api.RolloverRequest) 
 	facts.WaveTime = time.Since(startedAt)
 	group.Wait()
 	if err != nil {
-		return api.DryRun{}, httpapi.Errorf(http.StatusBadGateway,
-			"the repository has not surveyed the routers (replicas of release 0.2 cannot): %v", err)
+		return api.DryRun{}, httpapi.Errorf(http.StatusBadGateway, "the repository has not surveyed the routers: %v", err)
 	}
 	return readLocked(m, func() api.DryRun { return router.machine.PredictRollover(facts, time.Now()) }), nil
 }

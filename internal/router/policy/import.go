@@ -22,9 +22,6 @@ func (i *Import) Equal(other *Import) bool {
 	return i.settings.Filter.equal(other.settings.Filter) && i.settings.Chain.equal(other.settings.Chain) && i.isEqualExceptFilters(other)
 }
 
-// UsesOriginState reports whether a rule has a condition on the origin state.
-func (i *Import) UsesOriginState() bool { return i.settings.Chain.usesOriginState }
-
 // Describe returns the text of a reason that Decide has returned.
 func (i *Import) Describe(reason Reason) string { return i.settings.Chain.describe(reason) }
 

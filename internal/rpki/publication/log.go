@@ -26,8 +26,6 @@ type LogWrite struct {
 	Head authority.Hash `json:"head,omitzero"`
 	// Commit, unless it is empty, follows Head.
 	Commit []byte `json:"commit,omitempty"`
-	// LedgerPosition, unless it is 0, must not precede a ledger entry about the authority.
-	LedgerPosition uint64 `json:"ledger_position,omitempty"`
 	// WithoutLease excludes the remaining fields.
 	WithoutLease bool `json:"without_lease,omitempty"`
 
@@ -47,11 +45,10 @@ func (w *LogWrite) NeedsLease() bool {
 type LogResult struct {
 	Position model.Position `json:"position"`
 	// LedgerPosition is at least that of the authority's last ledger entry that the write has caused.
-	LedgerPosition  uint64          `json:"ledger_position,omitempty"`
-	IsConflict      bool            `json:"conflict,omitempty"`
-	IsLedgerChanged bool            `json:"ledger_changed,omitempty"`
-	LedgerRefusal   *ledger.Refusal `json:"ledger_refusal,omitempty"`
-	ObjectRefusal   *RefusalError   `json:"object_refusal,omitempty"`
+	LedgerPosition uint64          `json:"ledger_position,omitempty"`
+	IsConflict     bool            `json:"conflict,omitempty"`
+	LedgerRefusal  *ledger.Refusal `json:"ledger_refusal,omitempty"`
+	ObjectRefusal  *RefusalError   `json:"object_refusal,omitempty"`
 }
 
 // callLog is callJSON for a request that a replica may take expectedDelay to answer.

@@ -32,7 +32,6 @@ type logChecker struct {
 
 	// requests delays the lab's requests to the router while that is stopped.
 	requests      delivery
-	startedAt     time.Time
 	restartReason Reason
 	signingReason Reason
 

@@ -79,7 +79,7 @@ func (h *History) clampToAuditedPeriod(start, end time.Time) time.Time {
 }
 
 func (c *logChecker) evaluateRestart() {
-	c.startedAt, c.restartReason = c.now, ReasonNone
+	c.restartReason = ReasonNone
 	if c.hasFault(c.now.Add(-c.settleTime), c.now, func(f *fault) bool { return f.Type == faultCrash && f.stopsNode(c.router.ID) }) {
 		c.restartReason = ReasonFault
 	}
