@@ -184,3 +184,78 @@ After this review, the hedge delay was limited to 3 s again, with a test of slow
 A sixth model review, by a non-author and by reading, covered the commits from there to 0c38544. It found the black-box check stricter, and one fault: a new enrolment ended
 the refusal of the old CA's keys before the trust anchor had published. A test reproduced that, and the refusal now follows the published enrolment.
 That last change has had no review.
+
+## The tests that the redesigns after v0.3.0 deleted
+
+A model review by a non-author. It read the body of every test of 8ca1e4a whose name is gone, and the changed assertions of those that stay; helpers of tests were
+read only in part. "Relay" and "registry" name the two designs ([relay](relay.md), [one fallback](one-fallback.md), [islands](island-gates.md); [logs](authority-logs.md),
+[records](revocation-records.md)). Some replacements were matched by name alone; those are marked †.
+
+### Ported, and failed
+
+| Old test | What had come back | Fix |
+|---|---|---|
+| `ReloadThatTimesOutIsNeverApplied` | The outbox had no write timeout. On real processes with `fsync` delayed by 20 s, `config reload` timed out, and its freeze took effect later. A failed flush of the directory also left the change queued. | The write or its timeout decides; the outbox hides the file until then and removes a late one. The same trial is now refused after 5 s and freezes nothing. A crash while the directory's flush hangs can still leave the file. |
+| `LaterCertificateRepairsLostRollover` | A queued `certify` of another CA key replaced, for good, the key that a later `certify` had confirmed. | It replaces no key once the member has a later request. Repeating the command repairs a lost rollover in that case. |
+| `RevocationStartsAtTheFirstCommandOfAnyHost` | A revocation queued at a host that did not know the member did not date the recorded one back, so its hour started late. | It covers the latest enrolment even if that has ended. After a further enrolment it still cannot, as in v0.3.0's test. |
+
+The last two were reproduced on the fold and the ledger, not on processes.
+
+### Ported, and passed
+
+| Old tests | Behaviour | Now in |
+|---|---|---|
+| `lost_rollover`: `CertificateOfLostRollover…`, `LaterCertificateOfPreviousKey…`, `TakeoverMergesUnpublishedChange…`; `RepeatedRevocationStarts…` | A queued command undoes no CA key rollover, and dates no later enrolment's revocation | `federation/request_test.go` |
+| `origin_recovery`: `…OutliveRepeatedRevocation`, `CopiesFollowRevocation…`, `…ReturnUnderAnotherHost` (2) | Copies of ROAs stay until the member returns, and no longer | `anchor/origins_test.go` |
+| `UnlistedRouterOfAnEarlierEnrolment…` | An intruder's router gets no key after a new enrolment | `ca/earlier_enrolment_test.go`; for v0.3.0's stored flag, `member/seed_test.go` |
+| `TakeoverKeepsAnEmptyROASet` | An outdated file does not bring back the last ROA | `ca/earlier_enrolment_test.go` |
+| `KeyRevocationFromBeforeTheLedger…` | Imported emergencies keep their duration. Its third source, the provisional ledger, is gone. | `member/import_duration_test.go` |
+| `ForgedRouteStaysInvalidWhileItsKeyIsRevoked…`, `SignatureWithoutARecordedPublicKey…`, `PackedRoutesUnderTheRevokedKey…` | A returning key validates no forgery | `router/returning_key_test.go` |
+| `restart_fallback`, `…UntilARevokedSignerHasSentItsRoutesUnsigned` | A restarted router's End-of-RIB follows the unsigned routes. The peer is now a Pathseal one, since only that gets a fallback under a fresh view. | `router/restart_fallback_test.go` |
+
+### Replaced by a test as strict
+
+| Old tests | Present tests |
+|---|---|
+| `anchor/simulation`, `CertificateFromAWrongClock…`; `RevokedSerialOfSuccessor…` | `NoOutboxTakeoverOrRestoreUndoesADecision`, which has no lost rollover (hence the ports); `RecoveredCertificateWithRevokedSerial…`† |
+| `SavedOriginsReplaceOlderROAs…`, `…DoNotUndoEndOnAnotherHost` | `CopiesOutliveARecovery…`, `EndOfARevokedMembersOrigins…` |
+| `outdated_config` (5), `DelayedRemoval…`, `RolloverIsAcceptedInTheBatch…`, `ConfiguredFreezeThatIsCommitted…` | `ca/member_log_test.go`. By the registry's rule, `ca apply-config` and not a reload applies an outdated file, and a start lifts no freeze. |
+| `publisher/takeover`, `roa_changes`, `follower`'s standby tests | `roa_takeover_test.go`, `RevokedROAsStayUntil…`, `StandbyPushesItsLostEntries…`, `CacheReturnsTheFederationsRevocation…`† |
+| `StandbyAnchorRecordsOnly…` | `RevocationStartsAtTheEarlierRequest…`, `LeaseFencesCommits…`† |
+| `WaveAllowsTheFallbackOnly…`, and the stage gate's six | `DrainOfAKeyThatMayBeStolen…`†, `DrainOfADecommissionedRouter…`†, `StageGateWaitsFor…`† |
+| `fallback_stale_peer` (6) | `path_keys_test.go`, `missing_keys_test.go`: the receiver rejects what the sender withheld |
+| `ImportReloadKeeps…` (2), `recovered_key` (2), `retired_keys` (2), `FallbackForForgedKey…`, `OutdatedRouteOutlasts…` | `EmergencyMakesARetiredKeyAStolenOne`, `OutdatedPredecessor…`, `ForgedRouteStaysInvalidUnderARetiredKey…`, `RoutesUnderRetiredKey…`, `FallbackForForgedKeyStarts…` |
+| `cache/notices`: revoked, retired and withheld keys; `ledger/notice_derived` | `cache/revocations_test.go`, `ledger/revoked_keys_test.go`†. A withheld key no longer returns. |
+| `ProbeThatACARepeatsWithOtherFlags…`, `report/liveness`, `report/scale` (4), the pause tests of `egress`, `fib` and reloads | `OnlyAProbeWhoseGateAllows…`, `silent_routers`†, the summaries' tests†, the tests of held prefixes† |
+| `BlockedChangeOfTheDirectory…` | `BlockedWriteTimesOut…`; the lock is gone. No test raises `members_not_saved`. |
+
+### Ended by a design
+
+| Old tests | Design |
+|---|---|
+| `fallback_revoked_hop` (3), `fallback/removed` (14), the requests in `fallback/fallback_test.go`, `PeerGetsExactlyTheRequestedRoutes…`, `RouteThatChangesDuringARecheck…`, `StalledDrainIsFreedByRestarting…`, `SessionRestartsForTheFallback…` (2) | Relay: subtypes 0x10 to 0x12 and 0x14, rechecks and three reasons for a fallback are deleted |
+| `StandardPeerWithARevokedKey…` (2), `RoutesUnderTheRevokedKeyOfAPeerExpire…`, `…CarriesARevokedStandardSignerUnsigned`, `DumpExemptsThePeerHop…`; `…IsUnsignedForExportRules` | Relay: a peer's own revoked key is rejected; a retired key changes only a label |
+| The tests of "unprotected" routers in `report`, `rollover` and `report_details`; `StalledDrainWaitsWhileARouterRejectsUnsignedRoutes` | Relay: `--allow-fallback` opens the gate even then |
+| `stalled_drain` (3), `previous_trust`, `ledger_import`, the follower's provisional ledger, `justification` (2), three RTR client tests | Registry: no running v0.2.0 node is served. `StoppedFederationOfEachReleaseOpensWhole`† has its files. |
+| `RevocationWithoutTheAnchorsSignatureIsIgnored`, `LocatorOfALaterKey…` | Registry: replicas admit records, and caches check their signatures and not the trust anchor's |
+
+**Weaker, and left.** That last row moves trust to the replicas. An emergency's publication now waits up to 0.1 cycle for replacement ROAs, where it waited not at all
+([why](member-log.md)). Between routers of two releases, a stale one can send a revoked route unsigned, as to a standard peer.
+
+### The audit's rules
+
+| Rule | Now |
+|---|---|
+| Pending to valid beside a ROA change | Deleted. The router records the key as the cause, since nothing else makes a pending route usable. |
+| An ordered rollover was due only at the order's deadline | It has an emergency's 0.6 and 2.6 cycles, from the order's request. The deadline applies only to an external router, without push, or after a fault, an injection or a command to a router anywhere in the lab, because an ordered gate then waits by design. |
+| `key revoke` counted even if refused | The command logs a refusal, which cancels the request. One without an answer counts, since it may have taken effect. |
+| A cut-off router's session restart within a cycle | It needs a pending route from that peer since the key's publication. If both routers are cut off, each passes as the other's peer. It exempts no loss. |
+| A change of path keys needs no cause | Stays. It applies only to a route that is unsigned and usable before and after, so it is no loss and no downgrade; a selection that follows is a violation; and P4 counts path keys as uses, which v0.3.0 could not see. Four new cases. |
+| Found here: a re-sign from `valid` to `retired` needed no cause | It needs a retirement's, because it shows a drain that ended early. |
+
+The simulator's fixed seeds, its saved scenarios and 40 new seeds pass with these rules.
+
+### Unused code
+
+`deadcode` and a search for declarations and fields without a use found little. Deleted: the ledger precondition of a log write, which no writer set, with its two wire fields,
+`TrustAnchor.CertifyMember`, `Import.UsesOriginState` and two mentions of running v0.2.0 replicas. Left: about ten functions that only tests call, and `bgp.PeerConfig.RequireRole`, which no setting reaches.
