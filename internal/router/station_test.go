@@ -160,6 +160,28 @@ func TestStationFollowsSignedRoutesThroughAResignARevocationAndARestart(t *testi
 	s.waitForState(2, 2, "up end2 end2 end2 end2 termination")
 }
 
+func TestStationSeesAResignReplaceAPendingRoute(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	s := startStation(h)
+	nextKey := newTestKey(t, upstreamASN)
+	upstream, _, _ := h.startFabric()
+	h.publishKeys(h.originKey, h.upstreamKey, nextKey, h.key)
+	waitForPath := func(asns ...uint32) {
+		t.Helper()
+		waitForValue(t, "the path before policy", fmt.Sprint(asns, " []"), func() string {
+			routes, _ := s.getRoutes()
+			return routes[0][makePrefix(0)]
+		})
+	}
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Valid: 1})
+	waitForPath(upstreamASN, originASN)
+	upstream.announceRoutes(0, 1, newTestKey(t, 64999), h.upstreamKey)
+	waitForPath(upstreamASN, 64999)
+	upstream.announceRoutes(0, 1, h.originKey, nextKey)
+	waitForPath(upstreamASN, originASN)
+}
+
 func TestStationThatDoesNotReadDelaysNoRouteAndCatchesUp(t *testing.T) {
 	const routeCount = 3000
 	h := newHarness(t, time.Minute)

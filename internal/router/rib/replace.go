@@ -106,7 +106,7 @@ func (t *Tx) replaceRoutes(source *Source, index Index, previous, next routePair
 	t.storeCandidates(source, index, next.appendDistinct(make([]candidate, 0, 2)))
 	source.countPrefix(previous.latest, next.latest)
 	t.hasChangedRoutes = true
-	if len(source.watchers) > 0 && (!signaturesOnly || previous.usable.isPresent() != next.usable.isPresent()) {
+	if len(source.watchers) > 0 && (!signaturesOnly || t.changesMoreThanKeys(previous, next)) {
 		t.notifyWatchers(source, index)
 	}
 	if t.observer != nil {

@@ -30,6 +30,12 @@ func (t *Tx) notifyWatchers(source *Source, index Index) {
 	}
 }
 
+// changesMoreThanKeys takes a re-sign of the usable route, which can also end its use or replace another route that is pending.
+func (t *ReadTx) changesMoreThanKeys(previous, next routePair) bool {
+	return previous.usable.isPresent() != next.usable.isPresent() ||
+		previous.latest != previous.usable && !t.isEqualExceptKeys(t.getPath(previous.latest), t.getPath(next.latest))
+}
+
 // GetUsable returns the route of source that takes part in selection, which precedes a pending one, or the zero Route.
 func (t *ReadTx) GetUsable(source *Source, index Index) Route {
 	usable, _ := t.findCandidates(source, index)
