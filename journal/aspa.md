@@ -51,7 +51,8 @@ publication, for two RSA signatures. When a quota refuses it, the earlier versio
   would let a forger add a set. As one hop without an ASPA, the set gives the draft's result in five of its six examples; the sixth, a set at the origin, is `unknown`.
 - **RTR version 2 for every cache.** Programs from 2023 accept version 2 with another ASPA PDU, which would have ended the session and with it the ROAs. The client then uses version 1.
   Every connection at first offered version 2, so such a cache, and one that answers in version 1, sent everything again after each reconnection. One that closes the
-  connection without an Error Report, as RFC 8210 permits, was never used. The version now stays with the serial, and a Cache Reset starts the negotiation again.
+  connection without an Error Report, as RFC 8210 permits, was never used. The version now stays with the serial, and a Cache Reset starts the negotiation again. So does a
+  connection that closes on the Serial Query: a restarted StayRTR often does only that, and a first version of this change repeated the query without end.
 - **Every route from a route server goes upstream.** A server that also gives transit is on those paths, and its clients rejected them. The check before a change
   likewise skipped such a server, and the sessions of mutual transit.
 

@@ -97,19 +97,25 @@ func TestClientDowngradesToVersionOne(t *testing.T) {
 }
 
 func TestClientOffersTheLatestVersionToARestartedCache(t *testing.T) {
-	listener := openListener(t)
-	startClient(t, listener.Addr().String(), nil)
-	cache := acceptClient(t, listener, 1)
-	cache.expectPDUs(typeResetQuery)
-	cache.addResponse(1)
-	cache.expectPDUs()
-	require.NoError(t, cache.connection.Close())
+	for _, sendsCacheReset := range []bool{true, false} {
+		listener := openListener(t)
+		startClient(t, listener.Addr().String(), nil)
+		cache := acceptClient(t, listener, 1)
+		cache.expectPDUs(typeResetQuery)
+		cache.addResponse(1)
+		cache.expectPDUs()
+		require.NoError(t, cache.connection.Close())
 
-	cache = acceptClient(t, listener, 1)
-	require.EqualValues(t, 1, cache.expectPDUs(typeSerialQuery)[0].getVersion())
-	cache.addPDU(typeCacheReset, 0)
-	cache.expectPDUs()
-	require.EqualValues(t, latestVersion, acceptClient(t, listener, latestVersion).expectPDUs(typeResetQuery)[0].getVersion())
+		cache = acceptClient(t, listener, 1)
+		require.EqualValues(t, 1, cache.expectPDUs(typeSerialQuery)[0].getVersion())
+		if sendsCacheReset {
+			cache.addPDU(typeCacheReset, 0)
+			cache.expectPDUs()
+		} else {
+			require.NoError(t, cache.connection.Close())
+		}
+		require.EqualValues(t, latestVersion, acceptClient(t, listener, latestVersion).expectPDUs(typeResetQuery)[0].getVersion())
+	}
 }
 
 func FuzzASPAResponse(f *testing.F) {

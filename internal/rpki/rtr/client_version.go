@@ -37,8 +37,8 @@ func (c *Client) runHighestVersion(ctx context.Context) error {
 		report, isReport := errors.AsType[*Error](err)
 		_, isUnanswered := errors.AsType[unansweredError](err)
 		switch {
-		case errors.Is(err, errVersionReset):
-			version = latestVersion
+		case errors.Is(err, errVersionReset), isUnanswered && c.base != nil: // A restarted cache may only close on an unknown session ID.
+			c.base, version = nil, latestVersion
 		case isUnanswered && version == aspaVersion: // Version 0 would lose the router keys, so only an Error Report leads to it.
 			version--
 		case !isReport || version == 0:
