@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"net"
 	"net/http"
@@ -28,16 +29,14 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-// allHostedScenariosVariable, unless it is empty, runs every scenario file with hosted CAs.
-const allHostedScenariosVariable = "PATHSEAL_TEST_ALL_HOSTED"
-
+// TestHostedCAsKeepThePromises has a subtest for every scenario file if -run selects subtests, as with TestHostedCAs/json.
 func TestHostedCAsKeepThePromises(t *testing.T) {
 	t.Parallel()
 	cases := [][]string{
 		{"standby/takeovers.json", "--standby-cas"}, {"standby/takeovers.json", "--standby-cas", "--dial-cas"}, {"ca-faults.json"},
 		{"emergency-interrupts.json"}, {"majority-lost.json"}, {"quorum-loss.json"},
 	}
-	if os.Getenv(allHostedScenariosVariable) != "" {
+	if strings.Contains(flag.Lookup("test.run").Value.String(), "/") {
 		for _, path := range testutil.Must(filepath.Glob("*.json")) {
 			cases = append(cases, []string{path, "--standby-cas"}, []string{path, "--push=false"})
 		}
