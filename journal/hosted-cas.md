@@ -1,0 +1,39 @@
+# Hosted CAs
+
+**Problem.** A small member will not run a CA with a standby, so the federation must run 2,500 of them in one process of under 2 GB, through the code of a member's own CA.
+That CA assumed a process to itself: listeners, a copy of the federation's log and of the TLS revocations, three long-polls, a lease request every 10 seconds, and an RSA key for objects every hour.
+
+**Choice.** A hosted member is an ordinary `ca.Node` with a daemon that has no listener. It keeps its own TLS identity, lease, log and files, so replicas and routers
+cannot tell it from a member's own CA, and their rules and quotas apply unchanged. The process shares only what does not identify a member.
+
+| Question | Options | Choice |
+|---|---|---|
+| How do 2,500 CAs reach the replicas? | One HTTP/2 connection with a signed delegation in each request; their own connections, and one long-poll that says who must read | The second. Delegation adds a way to authenticate, and one member's upload would share a flow-control window with another's revocation. An idle CA now has no connection; a busy one pays a handshake. |
+| What does that long-poll carry? | A cursor at the replica; a version for each member from the client | Versions, 12 bytes each. A cursor is lost at a change of replica, and every CA would then read everything. |
+| What does the standby run? | A standby of each CA; nothing | Nothing. A standby's request and the holder's renewal are two Raft entries every 10 seconds: 500 a second for 2,500 members (computed, not run). One lease selects the process, and its holder inherits each member's lease in one request. The cost is a slower takeover. |
+| How is the member selected? | A URL prefix; the TLS server name | The name. The process then presents the member's certificate, which routers and commands already check. |
+| How does a standby get a new member's keys? | Derive them from one secret; the federation's log; the processes send files | Files. Derived keys can never be deleted or imported, and every member's CA downloads the federation's log. |
+| How does a member move? | A new enrolment; the same keys and a takeover | The same keys. A new enrolment voids every router key and TLS certificate. So the federation has seen the keys of a member that leaves. |
+| The key of manifests and ROAs | One for each member; one for the process | One. 2,500 RSA generations would precede the first publications. Its certificates are each member's own. |
+| Stop idle CAs to save memory? | | No. A start costs round trips and a Raft entry, and a restarted CA cannot use its staged standby without the repository. |
+
+## What failed
+
+- **A member could not take its lease back.** A refused request marked the lease as contested, the hosted holder renewed within milliseconds, and the next attempt again named an old
+  version. A holder with a timer had hidden that race. A request for a takeover no longer contests.
+- **A crash lost the event of a published key** (P1 in `standby/takeovers.json`, seed 1). An emergency does not wait for the disk, and its events waited behind an earlier flush.
+  A member's own CA had the same window, but here one crash hits several emergencies. The append no longer waits for a flush, and an emergency gives it 20 ms.
+- **Routers that are down.** Each was called every second, and each failure ran the event loop. With 6,000 of them the first start took 850 s of CPU. A hosted CA now backs off to its poll interval.
+- **One change woke four readers,** each with a connection. The first keys of 6,000 routers reached the limit of 20,000 descriptors, at 2.6 GB. The version now has a half for the log, and a client has two connections at most.
+
+## Memory
+
+250 members with 600 routers, idle, one run each on a busy machine:
+
+| | RSS | Live heap | Stacks |
+|---|---|---|---|
+| First version | 456 MB | 113 MB | 68 MB |
+| Small ledger tables, no second copy of the saved state, the history index on demand, small buffers, and `GOGC` 25 | 254 MB | 87 MB | 62 MB |
+
+The changes were measured together. By the heap profile the first four save about 20 MB, so most of the gain is the collector's. The rest is a long tail: no allocation site has more than 7%.
+A CA has 22 goroutines and three for each router. Each keeps a stack of 8 kB however often the collector runs, because a stack shrinks only below a quarter of use.
