@@ -45,6 +45,8 @@ because a packed batch touches most blocks. It now applies only to clients.
 
 The wrong guess was that BIRD would need gigabytes. With `secondary` and clients that read fast it needs 270 to 425 MB. Of Pathseal's 140 MB after the load, 21 are the
 executable, 18 goroutine stacks, about 45 live heap, of which half is per session, and the rest the table and heap slack. Halving BIRD's 270 MB needs cheaper sessions.
+During the load, the 32 large read buffers and their batches take 15 MB. With 8, the peak was 143 and 140 MB against 150 and 153, alternately on two seeds. That still misses
+the target, and would shorten the batches of every router with more than eight busy sessions, so the limit stays.
 
 The server still applies the policy and encodes for each client: about 160 ns per prefix and client. Writing the 5.6 GB to the sockets is less than a tenth of its profile, so encoding once for
 clients with equal exports could gain up to ten times. It was not built, at a twelfth of BIRD's CPU time.
