@@ -33,3 +33,22 @@ neighbour was 0.3, 0.7, 0.9, 1.0 and 1.3 s, at a machine load above 100.
   position in a log's commits, and the test enrolled the removed router again. The fold now revokes the router's tokens, which also survives a recovery's renumbering.
 - The host kept its key after any answer but a refusal. A CA that was starting answered 503 and then refused the token, and the command advised a
   repetition that could not succeed. A refusal of the token is now final.
+
+## What a model review found
+
+Each was seen on real processes, except the last two, which came from reading the code.
+
+| Fault | Change |
+|---|---|
+| After `--replace`, the old host kept its connection and got the next signing key, and `tls revoke` could only end both hosts. | A router's join revokes the earlier certificates of its name. The new one gets the latest issue time, and the subject entry ends a second before it. |
+| A token for `operator bob` worked after `tls revoke operator bob`. | The token stores the time of its holder's last revocation, and a later one voids it. |
+| Six hosts that raced for a token left six valid rows in `tls list`. | Uses are serialized. |
+| An operator's join overwrote the `ca.pem` of an authority directory. | Another holder's files are refused. |
+| `replace-tls-root --finish` cut off a hosted member's router and only operator, while `health` and `federation hosted` were clean. | The CA names them in an alarm. |
+| A joined certificate reached the log only at the next review, so a takeover could drop it from `tls list`. | It is in the join's commit. |
+| Repeated joins under one name could grow the CRL beyond the member's share, which would block every revocation. | The quota of a join counts known names too. |
+
+Revoking when the token is created would cut a running router off until its move. Revoking before the commit lets the loser of a race revoke the winner.
+A join beside the running router cost it its RTR sessions for 35 ms, and the route stayed valid in all 100 samples at its neighbour.
+
+Moving joined hosts to a new TLS root automatically was not built: they never write `ca_file`, so a lost data directory would leave them with only the retired root.

@@ -3,10 +3,13 @@ package scenarios
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -48,4 +51,30 @@ func TestHostedTokenIsSingleUseAcrossATakeoverAndALostRepository(t *testing.T) {
 	lab.requireRefusal(1, "revoked with the credentials of its creator", buildJoinCommand(inherited.Token, "refused"))
 	lab.requireRefusal(2, "a hosted CA takes no router's address",
 		[]string{"ca", "enrol-router", "r9", "127.0.0.1:1", "--credentials", filepath.Join(directory, "cia")})
+}
+
+func TestHostedCANamesTheHoldersThatARootsRetirementWouldCutOff(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
+	lab, directory := startHostedLab(t), t.TempDir()
+	joinAs := func(name string) {
+		var token api.JoinToken
+		labtest.RunJSON(t, &token, lab.buildOperatorCommand(64500, lab.listServers(), "token", "create", "viewer", name)...)
+		labtest.RunJSON(t, nil, "join", token.Token, "--directory", filepath.Join(directory, name))
+	}
+	joinAs("again")
+	joinAs("absent")
+	time.Sleep(2 * time.Second) // Issue times are in whole seconds.
+	federation := lab.ResolvePath(inventory.GetNetworkDirectory(0))
+	labtest.RunJSON(t, nil, "federation", "replace-tls-root", federation)
+	network := lab.Networks[slices.IndexFunc(lab.Networks, func(network inventory.Network) bool { return network.ASN == 64500 })]
+	labtest.RunJSON(t, nil, "federation", "host", federation, "--asn", "64500", "--prefix-file", lab.ResolvePath(network.PrefixFile),
+		"--replace", "--server", lab.listServers())
+	joinAs("again")
+
+	alarm := lab.waitForAlarm(lab.FindNode("ca:64500"), "tls_previous_root_in_use")
+	require.Contains(t, alarm.Text, `viewer "absent"`)
+	require.NotContains(t, alarm.Text, `viewer "again"`)
+	require.Contains(t, labtest.RunCommand(t, "federation", "hosted", federation, "--server", lab.listServers()).Stdout, alarm.Code)
 }

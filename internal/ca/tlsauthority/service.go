@@ -21,7 +21,8 @@ import (
 
 const (
 	alarmOperatorExpiring = "tls_operator_expiring"
-	maxNamedOperatorCount = 8
+	alarmPreviousRoot     = "tls_previous_root_in_use"
+	maxNamedHolderCount   = 8
 )
 
 // Log is the inventory in the log of the CA's network.
@@ -90,22 +91,29 @@ func (s *Service) loadKnownAuthority() (*identity.Authority, error) {
 	return loadAuthority(s.Directory, s.Daemon.Credentials.GetTrustUpdate())
 }
 
-// reviewCertificates sets the alarm, and gives the log what commands have issued in the directory, so that every host knows it.
+// reviewCertificates sets the alarms, and gives the log what commands have issued in the directory, so that every host knows it.
 func (s *Service) reviewCertificates(ctx context.Context) error {
 	authority, err := identity.LoadAuthority(s.Directory)
 	if err != nil || !authority.IsCertified() {
 		return err
 	}
-	expiring := listExpiringOperators(s.listCertificates(authority))
-	if len(expiring) > 0 { // Only then is it worth parsing the revocations of the whole federation.
+	listHolders := func() (expiring, outdated []string) {
+		return listExpiringOperators(s.listCertificates(authority)), authority.ListPreviousRootLeaves(s.mergeInventory(authority))
+	}
+	expiring, outdated := listHolders()
+	if len(expiring)+len(outdated) > 0 { // Only then is it worth parsing the revocations of the whole federation.
 		if authority, err = s.loadKnownAuthority(); err != nil {
 			return err
 		}
-		expiring = listExpiringOperators(s.listCertificates(authority))
+		expiring, outdated = listHolders()
 	}
+	formatNames := func(names []string) string { return strings.Join(names[:min(len(names), maxNamedHolderCount)], ", ") }
+	s.Daemon.Alarms.Set(len(outdated) > 0, alarmPreviousRoot, daemon.SeverityWarning,
+		fmt.Sprintf("%d holders must join again, or get new credentials, before the federation retires its previous TLS root: %s",
+			len(outdated), formatNames(outdated)))
 	s.Daemon.Alarms.Set(len(expiring) > 0, alarmOperatorExpiring, daemon.SeverityWarning,
 		fmt.Sprintf("%d operators and viewers must use their credentials at this CA, or get new ones, before they expire: %s",
-			len(expiring), strings.Join(expiring[:min(len(expiring), maxNamedOperatorCount)], ", ")))
+			len(expiring), formatNames(expiring)))
 	inventory, hasLog := s.Log.GetInventory()
 	missing := inventory.ListMissing(authority.ListLeafRecords(), time.Now())
 	if !hasLog || len(missing) == 0 {
@@ -116,14 +124,19 @@ func (s *Service) reviewCertificates(ctx context.Context) error {
 	return s.Log.AddRecords(ctx, missing...)
 }
 
-// listCertificates returns the authority's own certificate, and then the others by identity and expiry.
-func (s *Service) listCertificates(authority *identity.Authority) (certificates []api.TLSCertificate) {
+// mergeInventory returns the log's inventory with the records that only authority has.
+func (s *Service) mergeInventory(authority *identity.Authority) identity.Inventory {
 	inventory, _ := s.Log.GetInventory()
 	for _, record := range inventory.ListMissing(authority.ListLeafRecords(), time.Now()) {
 		inventory = inventory.AddRecord(record, time.Now())
 	}
+	return inventory
+}
+
+// listCertificates returns the authority's own certificate, and then the others by identity and expiry.
+func (s *Service) listCertificates(authority *identity.Authority) (certificates []api.TLSCertificate) {
 	isRevoked, own := authority.SelectRevoked(), authority.GetSchedule()
-	for _, record := range inventory {
+	for _, record := range s.mergeInventory(authority) {
 		schedule := record.GetSchedule()
 		schedule.Lifetime = min(schedule.Lifetime, own.Lifetime)
 		certificate := describeSchedule(record.Identity, schedule)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"crypto/x509"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -105,6 +106,27 @@ func (a *Authority) ExtendRecord(chainPEM []byte) error {
 		}
 	}
 	return a.RecordCertificate(chainPEM)
+}
+
+// ListPreviousRootLeaves names, while the root is being replaced, each holder whose valid certificates all precede the
+// member's own from the new root. Its files have the previous root, whose retirement cuts it off.
+func (a *Authority) ListPreviousRootLeaves(inventory Inventory) (names []string) {
+	if previous, _ := a.findReplacement(); previous == nil || a.asn == FederationASN {
+		return nil
+	}
+	isRevoked, isReissued := a.SelectRevoked(), map[Identity]bool{}
+	for _, record := range inventory {
+		if !isRevoked(record) && !record.GetSchedule().IsExpired() {
+			isReissued[record.Identity] = isReissued[record.Identity] || !record.IssuedAt.Before(getIssueTime(a.certificate))
+		}
+	}
+	for holder, isDone := range isReissued {
+		if !isDone {
+			names = append(names, fmt.Sprintf("%s %q", holder.Role, holder.Name))
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // SelectRevoked returns a function that reports whether a known revocation, or the retirement of a root, covers a record.
