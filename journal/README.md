@@ -67,6 +67,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [gates-and-fallback](gates-and-fallback.md) | Gates wait where the fallback cannot help; count probes for the dry run | `complete` means that no route depends on the key |
 | [control-path-at-scale](control-path-at-scale.md) | Indexed answers, pipelined Raft, and fewer views while many keys roll | 1,700 keys at once on fresh tables: 156 s to 63 s |
 | [control-path-growth](control-path-growth.md) | A packed ledger, a stored mirror, one report stream per follower, and queues under overload | A restarted cache reads a 27th; half the memory with ten years; the leader's targets are missed |
+| [control-path-round-trips](control-path-round-trips.md) | Writes and pushed reads without a confirmed read; work per change instead of per key or record | An emergency across sites: 1.1 s to 0.66 s in a small federation; the full size still misses its targets |
 | [control-path-delays](control-path-delays.md) | Emergencies skip the batching pauses; less work per change | Emergencies in a row: 1.0 s to 0.2-0.4 s each |
 | [external-routers](external-routers.md) | The same state machine, with an explicit confirmation | Other vendors' routers roll without exporting a key |
 | [router-dials-ca](router-dials-ca.md) | The CA is the HTTP/2 client on a connection that the router opens | No inbound management port, with the same protocol and rollover times |

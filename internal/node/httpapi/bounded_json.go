@@ -22,7 +22,7 @@ func ReadBoundedJSON(request *http.Request, asn uint32, maxBytes int64, target a
 			mutex, _ := decodeMutexes.LoadOrStore(asn, new(sync.Mutex))
 			mutex.(*sync.Mutex).Lock()
 			defer mutex.(*sync.Mutex).Unlock()
-			if json.Valid(body) && hasLongArray(json.NewDecoder(bytes.NewReader(body))) {
+			if json.Valid(body) && hasLongArray(body) {
 				return fmt.Errorf("an array exceeds the limit of %d elements", MaxArrayLength)
 			}
 		}
@@ -30,19 +30,27 @@ func ReadBoundedJSON(request *http.Request, asn uint32, maxBytes int64, target a
 	})
 }
 
-// hasLongArray consumes the next value of decoder, whose input json.Valid has accepted. That also bounds the recursion.
-func hasLongArray(decoder *json.Decoder) bool {
-	decoder.UseNumber() // No token of valid input can then fail.
-	token, _ := decoder.Token()
-	delimiter, isContainer := token.(json.Delim)
-	if !isContainer {
-		return false
-	}
-	for length := 1; decoder.More(); length++ {
-		if delimiter == '[' && length > MaxArrayLength || hasLongArray(decoder) {
-			return true
+// hasLongArray scans text, which json.Valid has accepted. That also bounds its depth.
+func hasLongArray(text []byte) bool {
+	var commaCounts []int // of each open container
+	for index := 0; index < len(text); index++ {
+		switch text[index] {
+		case '"':
+			for index++; text[index] != '"'; index++ {
+				if text[index] == '\\' {
+					index++
+				}
+			}
+		case '[', '{':
+			commaCounts = append(commaCounts, 0)
+		case ',':
+			commaCounts[len(commaCounts)-1]++
+		case ']', '}':
+			if text[index] == ']' && commaCounts[len(commaCounts)-1] >= MaxArrayLength {
+				return true
+			}
+			commaCounts = commaCounts[:len(commaCounts)-1]
 		}
 	}
-	_, _ = decoder.Token()
 	return false
 }
