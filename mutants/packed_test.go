@@ -68,6 +68,16 @@ var packedTestMutants = []testMutant{
 		directory: "router", test: "TestSharedResignsNameNoFilteredPrefix",
 	},
 	{
+		name:      "shared re-signs have a tree for a peer without batch signatures",
+		edits:     []edit{{"router/egress/shared_resigns.go", "shared.resignForm == b.getResignForm()", "shared.key == b.getResignForm().key"}},
+		directory: "router", test: "TestSharedResignsMatchTheKeyFeaturesAndRoleOfEachSession",
+	},
+	{
+		name:      "shared re-signs are sent to a peer that lacks earlier ones",
+		edits:     []edit{{"router/egress/shared_resigns.go", " || s.queue.getResignWord(word.setWord) != word", ""}},
+		directory: "router/egress", test: "TestSenderReusesABatchOnlyAfterAsManyReceivedResignsAndRecordsItsKeys",
+	},
+	{
 		name:      "the signature of a root is reused for another key",
 		edits:     []edit{{"router/ingress/leaf_checks.go", " && known.key == key", ""}},
 		directory: "router", test: "TestLeafUnderAnotherKeyThanItsTreeIsInvalid",
