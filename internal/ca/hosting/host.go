@@ -7,8 +7,6 @@ import (
 	"errors"
 	"maps"
 	"net/http"
-	"os"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,9 +27,6 @@ import (
 
 // maxStartingCount bounds the CAs that start at once without a request, so that one with a request finds no long queue.
 const maxStartingCount = 32
-
-// collectionPercent replaces the default of GOGC, with which the process would hold twice its CAs' state. See journal/hosted-cas.md.
-const collectionPercent = 15
 
 type host struct {
 	ca.Hosting
@@ -73,9 +68,6 @@ func Run(ctx context.Context, settings *ca.Config, role ca.Role) error {
 		return err
 	}
 	defer process.Close()
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(collectionPercent)
-	}
 	h := &host{
 		role: role, repository: publication.NewClient(process.Credentials, settings.Repository, settings.Cycle.Duration()),
 		leaseFile:  ca.NewLeaseFile(settings, process.Alarms),
@@ -105,7 +97,7 @@ func Run(ctx context.Context, settings *ca.Config, role ca.Role) error {
 	process.SetReloadHook(h.scanDirectory)
 	process.SendRenewal = renewal.SendToServers(process.Credentials, settings.Repository)
 	holdFederationLog := func(ctx context.Context) error { return ca.HoldFederationLog(ctx, settings, process, h.repository) }
-	return process.Run(ctx, h.runLease, h.runWatch, h.runScans, h.runReplication, holdFederationLog)
+	return process.Run(ctx, h.runLease, h.runWatch, h.runScans, h.runReplication, holdFederationLog, paceCollector)
 }
 
 func (h *host) getHeldLease() api.LeaseID {

@@ -296,6 +296,7 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	}
 	ca.SetErrorAlarm(m.Daemon.Alarms, alarmKeyNotIssued, daemon.SeverityCritical, issueErr)
 	state.Undelivered = m.stamp.updateKeys(m.listUndeliveredKeys())
+	m.Repository.Watch.SetUrgent(m.hasOwnEmergency())
 	m.updateRecord()
 	m.logEvents(events)
 	content, err := json.Marshal(state)
@@ -316,6 +317,20 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	close(m.committed)
 	m.committed = make(chan struct{})
 	return deadline, saved
+}
+
+// hasOwnEmergency reports whether a revocation is urgent for another cause than an order, which concerns every member at once.
+func (m *member) hasOwnEmergency() bool {
+	for _, router := range m.routers {
+		isOwnRollover := func(r *rollover.Rollover) bool { return r.Emergency && r.Order == "" && !r.IsFinished() }
+		isOwnKey := func(key *rollover.Key) bool {
+			return key.RevokedBy.Emergency && !key.RevokedBy.IsOrdered && !key.IsAcknowledged()
+		}
+		if slices.ContainsFunc(router.machine.Rollovers, isOwnRollover) || slices.ContainsFunc(router.machine.Keys, isOwnKey) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasUrgentRevocation reports whether an emergency has a key left whose revocation the repository has not acknowledged.

@@ -127,6 +127,8 @@ func (r *Registry) holdConnection(name string, connection *clientConnection, cer
 	transport := &http.Transport{
 		Protocols: newProtocols(), DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
 		DialContext: func(context.Context, string, string) (net.Conn, error) { return connection, nil },
+		// Each Date header would enter the compression tables, of which a hosting process has thousands.
+		HTTP2: &http.HTTP2Config{MaxDecoderHeaderTableSize: 1, MaxEncoderHeaderTableSize: 1},
 	}
 	if connection.client, err = transport.NewClientConn(r.lifetime, "http", "router:80"); err != nil || !r.addConnection(name, connection) {
 		return

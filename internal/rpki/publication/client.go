@@ -110,7 +110,7 @@ func (c *Client) sendQuery(ctx context.Context, path string, query Query) (query
 	}
 	uploadTime := time.Duration(len(message)) * uploadTimePerByte
 	var attemptCount atomic.Int32
-	result, err := failover.Call(ctx, c.replicas, uploadTime, func(ctx context.Context, attempt failover.Attempt) (queryResult, error) {
+	result, err := callReplicas(ctx, c, uploadTime, func(ctx context.Context, attempt failover.Attempt) (queryResult, error) {
 		attemptCount.Add(1)
 		return c.postMessage(ctx, attempt, path, message)
 	})

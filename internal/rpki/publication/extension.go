@@ -125,7 +125,7 @@ func (c *Client) GetRouterList(ctx context.Context) (api.RouterList, error) {
 
 // PutRouterList replaces the caller's enrolled routers.
 func (c *Client) PutRouterList(ctx context.Context, routers []api.EnrolledRouter) error {
-	_, err := failover.Call(ctx, c.replicas, 0, func(ctx context.Context, attempt failover.Attempt) (api.RouterList, error) {
+	_, err := callReplicas(ctx, c, 0, func(ctx context.Context, attempt failover.Attempt) (api.RouterList, error) {
 		// The version keeps a delayed request from overwriting a later router list.
 		routerList, err := exchangeJSON[api.RouterList](ctx, c, attempt, http.MethodGet, api.PathRouterList, nil)
 		if err != nil || routerList.Version != 0 && slices.Equal(routerList.Routers, routers) {

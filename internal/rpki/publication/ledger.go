@@ -37,7 +37,7 @@ func classifyLedgerError(err error) error {
 
 // callLedger is callJSON for a request that a replica may hold for expectedDelay.
 func callLedger[Output any](ctx context.Context, c *Client, expectedDelay time.Duration, method, path string, input any) (Output, error) {
-	return failover.Call(ctx, c.replicas, expectedDelay, func(ctx context.Context, attempt failover.Attempt) (Output, error) {
+	return callReplicas(ctx, c, expectedDelay, func(ctx context.Context, attempt failover.Attempt) (Output, error) {
 		output, err := exchangeJSON[Output](ctx, c, attempt, method, path, input)
 		return output, classifyLedgerError(err)
 	})
@@ -92,7 +92,7 @@ func (c *Client) ReadLedgerSummary(ctx context.Context, query ledger.SummaryQuer
 	if err != nil {
 		return ledger.Summary{}, err
 	}
-	return failover.Call(ctx, c.replicas, summaryBuildTime,
+	return callReplicas(ctx, c, summaryBuildTime,
 		func(ctx context.Context, attempt failover.Attempt) (summary ledger.Summary, err error) {
 			response, err := c.sendRequest(ctx, attempt, http.MethodPost, api.PathLedgerSummary, "application/json", content)
 			if err != nil {

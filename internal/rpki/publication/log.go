@@ -53,7 +53,7 @@ type LogResult struct {
 
 // callLog is callJSON for a request that a replica may take expectedDelay to answer.
 func callLog[Output any](ctx context.Context, c *Client, expectedDelay time.Duration, path string, input any) (Output, error) {
-	output, err := failover.Call(ctx, c.replicas, expectedDelay, func(ctx context.Context, attempt failover.Attempt) (Output, error) {
+	output, err := callReplicas(ctx, c, expectedDelay, func(ctx context.Context, attempt failover.Attempt) (Output, error) {
 		output, err := exchangeJSON[Output](ctx, c, attempt, http.MethodPost, path, input)
 		switch httpapi.GetStatus(err) {
 		case http.StatusNotFound, http.StatusNotImplemented:

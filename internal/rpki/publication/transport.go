@@ -90,7 +90,7 @@ func exchangeJSON[Output any](
 
 // callJSON is exchangeJSON with failover.
 func callJSON[Output any](ctx context.Context, c *Client, method, path string, input any) (Output, error) {
-	return failover.Call(ctx, c.replicas, 0, func(ctx context.Context, attempt failover.Attempt) (Output, error) {
+	return callReplicas(ctx, c, 0, func(ctx context.Context, attempt failover.Attempt) (Output, error) {
 		return exchangeJSON[Output](ctx, c, attempt, method, path, input)
 	})
 }

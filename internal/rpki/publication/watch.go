@@ -28,7 +28,8 @@ const (
 // Watch replaces the long-polls and the periodic requests of the CAs in one process with a single long-poll.
 // It is safe for concurrent use.
 type Watch struct {
-	client *Client
+	client       *Client
+	requestSlots chan struct{}
 
 	mutex   sync.Mutex
 	members map[uint32]*MemberWatch
@@ -41,8 +42,9 @@ type Watch struct {
 
 // MemberWatch is one member's part of a Watch. Its methods also accept nil, for a CA that polls by itself.
 type MemberWatch struct {
-	watch *Watch
-	asn   uint32
+	watch     *Watch
+	asn       uint32
+	admission *admission
 	// The remaining fields require watch.mutex.
 	version uint64
 	// logChanged closes when the log or the ledger may have changed, and changed when anything else may have.
@@ -52,13 +54,18 @@ type MemberWatch struct {
 
 // NewWatch returns a Watch that uses client, which has the credentials of a hosting process.
 func NewWatch(client *Client) *Watch {
-	return &Watch{client: client, members: map[uint32]*MemberWatch{}, cancelPoll: func() {}}
+	return &Watch{
+		client: client, requestSlots: make(chan struct{}, maxProcessRequestCount), members: map[uint32]*MemberWatch{}, cancelPoll: func() {},
+	}
 }
 
 // NewClient returns the client of a member's CA, which is watched until Close. It has its own connections, so the repository
 // authenticates and limits it like any CA.
 func (w *Watch) NewClient(credentials *identity.Credentials) *Client {
-	member := &MemberWatch{watch: w, asn: credentials.Identity().ASN, logChanged: make(chan struct{}), changed: make(chan struct{})}
+	member := &MemberWatch{
+		watch: w, asn: credentials.Identity().ASN, admission: newAdmission(w.requestSlots),
+		logChanged: make(chan struct{}), changed: make(chan struct{}),
+	}
 	client := newClient(credentials, w.client.replicas, w.client.clock)
 	client.Watch = member
 	member.LimitConnections(client.http)
