@@ -20,8 +20,9 @@ type drainGate struct {
 	previousWaveAt time.Time
 	// isPreviousWavePartial is that of api.GateQuery.
 	isPreviousWavePartial bool
-	// startedAt is the time of the first evidence, and answeredAt when the current wave started or last gained an answer.
+	// startedAt is the time of the first evidence. answeredAt is when the current wave started, or reached answeredCount.
 	startedAt, answeredAt time.Time
+	answeredCount         int
 	// drainedAt is when the reporting routers were first confirmed to have drained.
 	drainedAt time.Time
 	// isPaused means that a router signs with the key until its pending switch, so no re-sign can drain it.
@@ -153,8 +154,9 @@ func (g *drainGate) storeEvidence(evidence api.GateEvidence, maxInterruption tim
 	hasSentOutput := evidence.SentCount > g.evidence.SentCount && evidence.HoldoutCount <= g.evidence.HoldoutCount
 	hasProgressed := evidence.AnsweredCount > g.maxAnsweredCount || evidence.HoldoutCount < g.minHoldoutCount ||
 		hasFewerRoutes || hasSentOutput || evidence.IsRetaining
-	if evidence.AnsweredCount > g.evidence.AnsweredCount || g.startedAt.IsZero() {
-		g.startedAt, g.answeredAt = cmp.Or(g.startedAt, now), now
+	// Routers that restart or return keep adding answers, so only a hundredth of the island shows that the wave still spreads.
+	if evidence.AnsweredCount > g.answeredCount+evidence.EnrolledCount/100 || g.startedAt.IsZero() {
+		g.startedAt, g.answeredAt, g.answeredCount = cmp.Or(g.startedAt, now), now, evidence.AnsweredCount
 	}
 	g.evidence = evidence
 	g.maxAnsweredCount = max(g.maxAnsweredCount, evidence.AnsweredCount)
@@ -203,7 +205,7 @@ func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string
 		gate.probe.PreviousWave = gate.probe.Wave
 		gate.probe.Wave = m.generateID()
 		gate.isPreviousWavePartial = evidence.IsPartial()
-		gate.previousWaveAt, gate.answeredAt = time.Time{}, now
+		gate.previousWaveAt, gate.answeredAt, gate.answeredCount = time.Time{}, now, 0
 		if evidence.HoldoutCount == 0 {
 			gate.previousWaveAt = now
 		}

@@ -16,7 +16,9 @@ func TestHeldDrainStartsPartialWavesOnlyIfTheLeaderAllowsThem(t *testing.T) {
 		h.blockedEvidence.AllowsPartialWave = allowsPartialWave
 		h.holdInPhase(api.PhaseDrain)
 		waves := map[uint64]bool{}
-		for range 120 {
+		h.blockedEvidence.EnrolledCount, h.blockedEvidence.ReportedCount = 3000, 3000
+		for second := range 120 {
+			h.blockedEvidence.AnsweredCount = 2970 + second/10 + second%2 // Routers restart and return.
 			for _, gate := range h.ListGates(h.now) {
 				if gate.Probe.Wave != 0 {
 					waves[gate.Probe.Wave] = true
