@@ -121,7 +121,12 @@ func (h *harness) connectPacked(asn uint32) *packedPeer {
 
 func (h *harness) startPackedFabric(keys ...*testKey) (upstream, downstream *packedPeer) {
 	h.startSigningRouter(keys)
-	return h.connectPacked(upstreamASN), h.connectPacked(signedASN)
+	upstream, downstream = h.connectPacked(upstreamASN), h.connectPacked(signedASN)
+	// Routes that precede the sender's start would share the announcements of its first table.
+	waitForValue(h.t, "an End-of-RIB at the peer", true, func() bool {
+		return len(readField(&downstream.testPeer, &downstream.endOfRIBRouteCounts)) > 0
+	})
+	return upstream, downstream
 }
 
 func (p *packedPeer) applyMessage(message bgp.Message, encoding bgp.Encoding) error {
