@@ -13,6 +13,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 |---|---|---|
 | [packed-signatures](packed-signatures.md) | One signature per hop for up to 256 prefixes | The worst key's storm: 5.2 s to about 1 s; the entry has each step |
 | [packed-fan-out](packed-fan-out.md) | Re-signs by set, from plans that sessions share | Dequeue: about 120 ns per route to 50 |
+| [resign-by-record](resign-by-record.md) | Bitmaps by group, and one encoded batch for all peers with the same re-signs queued | A storm's CPU time: half; 300 customers: a twelfth of v0.3.0's; the update p99 is worse |
 | [packed-table](packed-table.md) | Prefetching per transaction, and a cache of attestations | Commit of a re-sign: 72 ns per route to 37 |
 | [router-memory](router-memory.md) | Cumulative attestations, key tables by rate, and compaction | An aged signing router: 197 MB to 99 |
 | [single-updates](single-updates.md) | The committing goroutine signs and writes a small update | About a quarter less CPU time for each update |

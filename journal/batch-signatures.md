@@ -16,7 +16,7 @@ A router signs the root of a salted Merkle tree of up to 32 attestations. [The m
 | Single updates | They keep plain signatures, as does any batch of under 16 attestations. | Each would need a whole proof at every later hop. |
 | The default | Off | A transit router cannot convert an earlier hop's leaf, so a v0.3.0 router would get those routes unsigned during an upgrade. |
 
-Not built: one tree and buffer for peers with equal exports. The root's input has the target separately, which would allow it.
+The root's input has the target separately, which later allowed [one tree and buffer for peers with equal exports](resign-by-record.md).
 
 ## Proof size after filtering
 
@@ -57,6 +57,9 @@ The CPU time includes the ordinary updates, whose signatures stay plain.
 Sets of one and `bench customers` have no result with the setting on: each series reached its timeout first. Full tables and standard BGPsec were not timed.
 The first load of `bench customers` cannot reach its target this way, because its feeder sends plain signatures.
 
+The full table was timed later, on three seeds: 0.80, 0.74 and 0.61 s at 99894d70 against v0.3.0's 1.73, 1.06 and 0.87, and 15, 15 and 13 CPU seconds against 29, 24 and 20.
+The RSS was 2.93 GB against 4.56, and the update p99 27 to 33 ms above idle.
+
 ## Distance to the roofline
 
 One pair on a busy machine with IFMA: 100,000 prefixes in sets of six, 10 updates a second. CPU time fell from 7.5 to 6.2 s, so with IFMA the gain is
@@ -85,7 +88,5 @@ Three further pairs with IFMA, in turn, on 50,000 fresh prefixes in sets of six 
 
 ## Next steps
 
-1. Time sets of one, `bench customers`, full tables and standard BGPsec. Measure bytes and memory in a multihomed lab after many rollovers.
-2. Store trees in an arena, which ends their garbage collection, and prune those with few live leaves.
-3. Hash the inner nodes of a message's trees level by level with `shabatch`.
-4. Share one tree and buffer among peers with equal exports.
+[resign-by-record](resign-by-record.md) has the other workloads, the hashing by level and the shared trees. Bytes and memory in a multihomed lab after many rollovers
+are still not measured, and stored trees with few live leaves are not pruned.

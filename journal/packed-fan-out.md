@@ -17,6 +17,7 @@ and the router's own sets stay with the per-route dequeue.
 
 Plans are cached for two seconds. A sender uses one if it has exactly the same members queued and no word has changed since.
 A cache of whole encoded batches was rejected on paper: one filtered or looped route per peer would make every batch differ.
+That was wrong, because only the batch with that route differs, and [such a cache](resign-by-record.md) has replaced the plans.
 
 `bench customers`, CPU s of the rollover:
 

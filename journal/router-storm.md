@@ -160,3 +160,4 @@ CPU profiles of all routers in `bench storm --churn-rate 10` with packed routes,
 
 Commit and dequeue still visit every route: a group knows neither its members nor which of them are selected, and the output queue holds prefixes. With one group per
 set and path, a bitmap of each in the group would cost 1.5 MB a router, where it would have cost 13 MB before. That redesign is not built. It can save at most 30%.
+[A later one](resign-by-record.md) derives the bitmaps in one pass, and saved half, because it also allows larger batches.
