@@ -197,6 +197,7 @@ func (h *host) scanDirectory() error {
 // runScans keeps the tenants, their credentials and the alarm about them current.
 func (h *host) runScans(ctx context.Context) error {
 	for clock.Sleep(ctx, h.getScanInterval()) {
+		h.limiter.removeIdleLimiters()
 		var failures []string
 		if err := h.scanDirectory(); err != nil {
 			failures = append(failures, err.Error())

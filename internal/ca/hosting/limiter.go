@@ -1,7 +1,9 @@
 package hosting
 
 import (
+	"context"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -16,13 +18,41 @@ const (
 	tokensPerSecond = 100
 	burstTokenCount = 2048
 	bytesPerToken   = 16 << 10
+	// maxRequestDelay bounds the queue, and so the effect of a flood after its end or the revocation of its credentials.
+	maxRequestDelay = 30 * time.Second
 )
 
 // requestLimiter bounds the processor time that each role of each member gets, by delaying its requests. A router's flood therefore
-// does not delay its own operators either. Clients without a certificate share one limit. It is safe for concurrent use.
+// does not delay its own operators either. It is safe for concurrent use.
 type requestLimiter struct {
-	// limiters maps an identity.Identity without its name to a *rate.Limiter.
+	// limiters maps a limiterKey to a *rate.Limiter.
 	limiters sync.Map
+}
+
+// limiterKey has either asn and role or, for an anonymous client, source.
+type limiterKey struct {
+	asn    uint32
+	role   identity.Role
+	source netip.Prefix
+}
+
+func getLimiterKey(request *http.Request, caller identity.Identity) limiterKey {
+	if caller.Role != "" {
+		return limiterKey{asn: caller.ASN, role: caller.Role}
+	}
+	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // A TCP connection always has one.
+	address := remote.Addr().Unmap()
+	source, _ := address.Prefix(min(address.BitLen(), 64)) // A host can use its whole IPv6 subnet.
+	return limiterKey{source: source}
+}
+
+// removeIdleLimiters deletes those that are equal to a new one.
+func (l *requestLimiter) removeIdleLimiters() {
+	for key, stored := range l.limiters.Range {
+		if stored.(*rate.Limiter).Tokens() >= burstTokenCount {
+			l.limiters.Delete(key)
+		}
+	}
 }
 
 func (l *requestLimiter) serveRequest(writer http.ResponseWriter, request *http.Request, caller identity.Identity, handler http.Handler) {
@@ -30,17 +60,20 @@ func (l *requestLimiter) serveRequest(writer http.ResponseWriter, request *http.
 		handler.ServeHTTP(writer, request)
 		return
 	}
-	caller.Name = ""
-	stored, isKnown := l.limiters.Load(caller)
+	key := getLimiterKey(request, caller)
+	stored, isKnown := l.limiters.Load(key)
 	if !isKnown {
-		stored, _ = l.limiters.LoadOrStore(caller, rate.NewLimiter(tokensPerSecond, burstTokenCount))
+		stored, _ = l.limiters.LoadOrStore(key, rate.NewLimiter(tokensPerSecond, burstTokenCount))
 	}
 	limiter, bodyBytes := stored.(*rate.Limiter), request.ContentLength
 	if bodyBytes < 0 {
 		bodyBytes = httpapi.MaxRequestBytes
 	}
-	if err := limiter.WaitN(request.Context(), 1+countTokens(bodyBytes)); err != nil {
-		httpapi.WriteError(writer, httpapi.Errorf(http.StatusTooManyRequests, "%w", err))
+	waitContext, cancelWait := context.WithTimeout(request.Context(), maxRequestDelay)
+	defer cancelWait()
+	if limiter.WaitN(waitContext, 1+countTokens(bodyBytes)) != nil {
+		httpapi.WriteError(writer, httpapi.Errorf(http.StatusTooManyRequests,
+			"the requests of this role or address exceed %d a second, and this one would wait over %s", tokensPerSecond, maxRequestDelay))
 		return
 	}
 	counter := &countingWriter{ResponseWriter: writer}

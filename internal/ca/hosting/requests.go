@@ -43,6 +43,9 @@ func (h *host) wrapAPI(ownConfig *tls.Config, ownHandler http.Handler) (*tls.Con
 		if asn != identity.FederationASN {
 			handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { h.serveMember(writer, request, asn) })
 		}
+		if caller.Role != "" && h.Daemon.Credentials.CheckRevocation(*request.TLS) != nil {
+			caller = identity.Identity{} // A connection from before the revocation must not use the limit of its role.
+		}
 		h.limiter.serveRequest(writer, request, caller, handler)
 	})
 }

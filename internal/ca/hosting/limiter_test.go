@@ -1,0 +1,63 @@
+package hosting
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// measureRequest returns the status and the delay of a request that declares bodyBytes, and sends none.
+func measureRequest(limiter *requestLimiter, caller identity.Identity, address string, bodyBytes int64) (int, time.Duration) {
+	request, response := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
+	request.RemoteAddr, request.ContentLength = address, bodyBytes
+	startedAt := time.Now()
+	limiter.serveRequest(response, request, caller, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	return response.Code, time.Since(startedAt)
+}
+
+func startFlood(limiter *requestLimiter, caller identity.Identity, address string) {
+	for range 100 {
+		go measureRequest(limiter, caller, address, burstTokenCount*bytesPerToken)
+	}
+	synctest.Wait()
+}
+
+func TestAnonymousFloodDelaysOnlyItsOwnAddress(t *testing.T) {
+	for flooding, other := range map[string]string{"192.0.2.1": "192.0.2.2", "[2001:db8::1]": "[2001:db8:0:1::1]"} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Hour)
+			var limiter requestLimiter
+			startFlood(&limiter, identity.Identity{}, flooding+":1000")
+			status, delay := measureRequest(&limiter, identity.Identity{}, other+":1000", 100)
+			require.Equal(t, http.StatusOK, status)
+			require.Zero(t, delay)
+			limiter.removeIdleLimiters()
+			_, delay = measureRequest(&limiter, identity.Identity{}, flooding+":1001", 100)
+			require.Positive(t, delay)
+		})
+	}
+}
+
+func TestFloodHasNoEffectAfterMaxRequestDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour)
+		var limiter requestLimiter
+		startFlood(&limiter, identity.Identity{ASN: 64500, Role: identity.RoleOperator, Name: "stolen"}, "192.0.2.1:1000")
+		time.Sleep(maxRequestDelay)
+		status, delay := measureRequest(&limiter, identity.Identity{ASN: 64500, Role: identity.RoleOperator, Name: "anna"}, "192.0.2.2:1000", 100)
+		require.Equal(t, http.StatusOK, status)
+		require.Zero(t, delay)
+
+		time.Sleep(burstTokenCount * time.Second / tokensPerSecond)
+		limiter.removeIdleLimiters()
+		for key := range limiter.limiters.Range {
+			require.Fail(t, "an idle limiter remains", "%v", key)
+		}
+	})
+}
