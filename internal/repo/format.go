@@ -25,7 +25,9 @@ const (
 	ledgerFormatVersion byte = 3
 	// authorityFormatVersion adds the authorities' logs and revocation records.
 	authorityFormatVersion byte = 4
-	maxFormatVersion            = authorityFormatVersion
+	// hostingFormatVersion adds the hosting lease and the writeBasis.
+	hostingFormatVersion byte = 5
+	maxFormatVersion          = hostingFormatVersion
 
 	// packedLedgerFlag, in the first byte of a state, means that ledger.State.AppendPacked follows the gob, whose ledger is empty.
 	packedLedgerFlag byte = 0x80
@@ -34,10 +36,16 @@ const (
 // hasAuthorityLogs reports whether every replica reads authorityFormatVersion, so that a command may use it.
 func (s *state) hasAuthorityLogs() bool { return s.FormatVersion >= authorityFormatVersion }
 
+// hasHostingFormat is the same for hostingFormatVersion.
+func (s *state) hasHostingFormat() bool { return s.FormatVersion >= hostingFormatVersion }
+
 func (s *state) getFormatVersion() byte { return max(initialFormatVersion, s.FormatVersion) }
 
 func (c *command) getFormatVersion() byte {
-	if c.StartsAuthorityLogs || c.ForeignPeers != nil || c.HostingLeaseChange != nil || c.Log != nil || len(c.ServingNames) > 0 {
+	if c.StartsHostingFormat || c.HostingLeaseChange != nil || c.Basis != nil {
+		return hostingFormatVersion
+	}
+	if c.StartsAuthorityLogs || c.ForeignPeers != nil || c.Log != nil || len(c.ServingNames) > 0 {
 		return authorityFormatVersion
 	}
 	if c.Ledger != nil {
@@ -70,7 +78,7 @@ func encodeState(content *state) ([]byte, error) {
 
 // decodeState returns the zero state for empty data.
 func decodeState(data []byte) (*state, error) {
-	if len(data) == 0 || data[0] != authorityFormatVersion|packedLedgerFlag {
+	if len(data) == 0 || data[0] < authorityFormatVersion|packedLedgerFlag || data[0] > maxFormatVersion|packedLedgerFlag {
 		return decodeRecord[state](data)
 	}
 	content, reader := new(state), bytes.NewReader(data[1:])

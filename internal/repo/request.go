@@ -95,7 +95,7 @@ func (r *replica) commitCommand(ctx context.Context, buildCommand func(*state) (
 
 // commitLogWrite is commitCommand whose first attempt needs no confirmed read; see writeBasis.
 func (r *replica) commitLogWrite(ctx context.Context, buildCommand func(*state) (*command, error)) (*state, error) {
-	if view := r.view.Load(); hasLeader(view) {
+	if view := r.view.Load(); hasLeader(view) && view.state.hasHostingFormat() {
 		return r.commitFromView(ctx, view, false, buildCommand)
 	}
 	return r.commitCommand(ctx, buildCommand)

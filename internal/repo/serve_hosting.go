@@ -25,8 +25,8 @@ var allowHosting = httpapi.AllowFederation(identity.RoleHostedCA)
 // serveHostingLease grants the lease that selects the active hosting process. It fences no write: each member's lease does.
 func (s *writeServer) serveHostingLease(ctx context.Context, input api.LeaseRequest) (api.LeaseResponse, error) {
 	result, err := s.replica.commitCommand(ctx, func(current *state) (*command, error) {
-		if !current.hasAuthorityLogs() {
-			return nil, errNoLogs
+		if !current.hasHostingFormat() {
+			return nil, httpapi.Errorf(http.StatusNotImplemented, "hosted CAs start once every replica runs this release")
 		}
 		if next := current.HostingLease.computeSuccessor(input, current.Position.Epoch); next != current.HostingLease {
 			return &command{HostingLeaseChange: &leaseCommand{current.HostingLease, next}}, nil

@@ -104,8 +104,8 @@ type command struct {
 	EndsRepublication  bool
 	ForeignPeers       *foreignPeersCommand
 	HostingLeaseChange *leaseCommand
-	// StartsAuthorityLogs only raises the format version.
-	StartsAuthorityLogs bool
+	// StartsAuthorityLogs, which only stored logs have, and StartsHostingFormat only raise the format version.
+	StartsAuthorityLogs, StartsHostingFormat bool
 }
 
 type publicationCommand struct {
@@ -158,7 +158,7 @@ func (s *state) applyChange(command *command) *state {
 		}
 		next.HostingLease = command.HostingLeaseChange.Next
 		return &next
-	case command.StartsAuthorityLogs:
+	case command.StartsAuthorityLogs || command.StartsHostingFormat:
 		return &next
 	case command.EndsRepublication:
 		next.IsRepublishing = false

@@ -83,3 +83,21 @@ func TestRecentReadNeverClaimsAWriteThatItLacks(t *testing.T) {
 	_, err := syncRecent()
 	require.Error(t, err, "a read without a change needs a quorum")
 }
+
+// A replica that ignores the field would apply what the others reject, or the reverse.
+func TestReplicaOfFormatFourStopsAtAFieldThatItLacks(t *testing.T) {
+	for _, proposal := range []*command{{Log: &logCommand{}, Basis: &writeBasis{}}, {HostingLeaseChange: &leaseCommand{}}} {
+		require.Greater(t, testutil.Must(encodeRecord(proposal))[0], authorityFormatVersion, "%+v", proposal)
+	}
+}
+
+func TestStateOfFormatFourOpensAndIsUpgraded(t *testing.T) {
+	validated, _ := newCertifiedState(t, authorityFormatVersion)
+	stored := testutil.Must(decodeState(testutil.Must(encodeState(validated.state))))
+	step := testutil.Must(new(replica).buildUpgradeStep(stored))
+	step.Epoch = stored.Position.Epoch
+	upgraded := testutil.Must(decodeState(testutil.Must(encodeState(stored.applyCommand(step)))))
+	require.Equal(t, hostingFormatVersion, upgraded.FormatVersion)
+	require.Equal(t, validated.Ledger.ListMembers(), upgraded.Ledger.ListMembers())
+	require.NotEmpty(t, upgraded.Ledger.ListMembers())
+}

@@ -24,10 +24,10 @@ var errNoLedger = httpapi.Errorf(http.StatusNotImplemented, "the ledger starts o
 // A recovery can bring back an earlier format, so it keeps watching.
 func (r *replica) upgradeFormat(ctx context.Context) error {
 	for {
-		if r.view.Load().state.hasAuthorityLogs() {
+		if r.view.Load().state.hasHostingFormat() {
 			r.process.Alarms.Clear(alarmUpgradeIncomplete)
 		}
-		view, _ := r.waitForView(ctx, func(view *replicaView) bool { return hasLeader(view) && !view.state.hasAuthorityLogs() })
+		view, _ := r.waitForView(ctx, func(view *replicaView) bool { return hasLeader(view) && !view.state.hasHostingFormat() })
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -49,10 +49,10 @@ func (r *replica) upgradeFormat(ctx context.Context) error {
 
 func (r *replica) buildUpgradeStep(current *state) (*command, error) {
 	switch {
-	case current.hasAuthorityLogs():
+	case current.hasHostingFormat():
 		return nil, nil
 	case current.hasLedger():
-		return &command{StartsAuthorityLogs: true}, nil
+		return &command{StartsHostingFormat: true}, nil
 	}
 	return new(validator).buildLedgerStart(current, r.clock.GetTime())
 }
