@@ -22,7 +22,8 @@ func (m *member) reconcileRevocations(routers []*managedRouter) {
 	for _, router := range routers {
 		for _, key := range router.machine.Keys {
 			if cause := key.RevokedBy; key.State == api.KeyRevoked && !key.IsAcknowledged() && !key.PublishedAt.IsZero() &&
-				cause.Emergency && !cause.IsOrdered && cause.Actor != rollover.ActorRecovery && !m.ledger.IsKeyRevoked(m.ledger.Member, key.SKI) {
+				cause.Emergency && !cause.IsOrdered && cause.Actor != rollover.ActorRecovery && !m.ledger.IsKeyRevoked(m.ledger.Member, key.SKI) &&
+				!router.machine.IsAbandonedReplacement(key) {
 				requests = append(requests, revocation.Request{
 					SKI: key.SKI, Actor: cause.Actor, RequestedAt: key.RevocationRequestedAt, Reason: cause.Reason, SuspectedAt: cause.SuspectedAt,
 				})
