@@ -140,10 +140,10 @@ func (l *caseLab) rollAfterDryRun(routerName, flags string) {
 
 // expectHeldStage checks that within four cycles a silent router holds the stage gate of a rollover of the router.
 func (l *caseLab) expectHeldStage(routerName string) {
-	type holdout struct{ Cause string }
+	type blockingRouter struct{ Cause string }
 	type progress struct {
-		Phase    string
-		Holdouts []holdout
+		Phase           string
+		BlockingRouters []blockingRouter
 	}
 	var current progress
 	holds := waitUntil(4*l.Cycle, func() bool {
@@ -152,7 +152,7 @@ func (l *caseLab) expectHeldStage(routerName string) {
 			return false
 		}
 		current = statuses[0].Current
-		return current.Phase == "stage" && slices.Contains(current.Holdouts, holdout{"silent"})
+		return current.Phase == "stage" && slices.Contains(current.BlockingRouters, blockingRouter{"silent"})
 	})
 	l.recordOutcome("the stage gate waits for a cut-off router", holds, "got %+v, expected a silent holdout", current)
 }

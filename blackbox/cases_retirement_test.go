@@ -5,10 +5,10 @@ package blackbox
 import "time"
 
 const (
-	checkRetiredRouteStays  = "P2 a route under a retired key stays in use, and goes unsigned to a standard peer"
-	checkStolenRouteGoes    = "P4 routes under a retired key go when it becomes a stolen one"
-	checkRevokedSignerStops = "P5 a signer whose peers name its key as revoked sends its routes unsigned"
-	checkRevokedHopStays    = "P4 a signer that has stopped signing readmits no revoked hop"
+	checkRetiredRouteStays    = "P2 a route under a retired key stays in use, and goes unsigned to a standard peer"
+	checkCompromisedRouteGoes = "P4 routes under a retired key go when it becomes a stolen one"
+	checkRevokedSignerStops   = "P5 a signer whose peers name its key as revoked sends its routes unsigned"
+	checkRevokedHopStays      = "P4 a signer that has stopped signing readmits no revoked hop"
 	// longHoldTime keeps a stalled session open for a whole case.
 	longHoldTime = "--hold-time 80s"
 )
@@ -35,8 +35,8 @@ func (l *caseLab) retireKeyOfA(beforeHeal func()) (ski string, resumeLink func()
 	return ski, resumeLink
 }
 
-// newStolenKeyCase reports the theft of a retired key while c retains the routes under it by graceful restart.
-func newStolenKeyCase(name string, reportTheft func(l *caseLab, ski string)) faultCase {
+// newCompromisedKeyCase reports the theft of a retired key while c retains the routes under it by graceful restart.
+func newCompromisedKeyCase(name string, reportTheft func(l *caseLab, ski string)) faultCase {
 	return faultCase{name: name, initFlags: longHoldTime, cycleFactor: 3, configure: shortenSilenceTimeout, run: func(l *caseLab) {
 		var restart func()
 		ski, resumeLink := l.retireKeyOfA(func() { restart = l.crashNodes("router:b") })
@@ -45,7 +45,7 @@ func newStolenKeyCase(name string, reportTheft func(l *caseLab, ski string)) fau
 			defer l.startClaim(claimLossPermitted, routerName)()
 		}
 		reportTheft(l, ski)
-		l.expectState(checkStolenRouteGoes, "d", coveredPrefix, stateAbsent, l.Cycle/10+deliveryAllowance)
+		l.expectState(checkCompromisedRouteGoes, "d", coveredPrefix, stateAbsent, l.Cycle/10+deliveryAllowance)
 		restart()
 		l.expectSigningOfA()
 		l.sleepCycles(0.5)
@@ -78,9 +78,9 @@ var retirementCases = []faultCase{
 		l.expectSigningOfA()
 		l.sleepCycles(0.5)
 	}},
-	newStolenKeyCase("emergency_follows_retirement", func(l *caseLab, _ string) { l.requireCommand("rollover start a --emergency") }),
-	newStolenKeyCase("federation_revokes_retired_key", (*caseLab).revokeAsFederation),
-	newStolenKeyCase("member_revokes_retired_key", func(l *caseLab, ski string) { l.requireCommand("key revoke %s", ski) }),
+	newCompromisedKeyCase("emergency_follows_retirement", func(l *caseLab, _ string) { l.requireCommand("rollover start a --emergency") }),
+	newCompromisedKeyCase("federation_revokes_retired_key", (*caseLab).revokeAsFederation),
+	newCompromisedKeyCase("member_revokes_retired_key", func(l *caseLab, ski string) { l.requireCommand("key revoke %s", ski) }),
 	{name: "neighbours_of_revoked_signer_restart", run: func(l *caseLab) {
 		l.revokeIsolatedSigner("a")
 		l.expectState(checkRevokedSignerStops, "d", coveredPrefix, stateUnsigned, l.Cycle)

@@ -78,8 +78,8 @@ func TestEmergencyContinuesWhileResignsAreSentToASlowPeer(t *testing.T) {
 	id := lab.startRollover("--emergency")
 	reason := ""
 	result := lab.waitForRollover(id, "the drain has ended", func(rollover api.Rollover) bool {
-		if len(rollover.Holdouts) == 1 && rollover.Holdouts[0].Cause == api.CauseSlowSession {
-			reason = rollover.Holdouts[0].Reason
+		if len(rollover.BlockingRouters) == 1 && rollover.BlockingRouters[0].Cause == api.CauseSlowSession {
+			reason = rollover.BlockingRouters[0].Reason
 		}
 		return rollover.DrainResult != ""
 	})

@@ -81,5 +81,5 @@ func TestStalledDrainWaitsWithoutAllowFallback(t *testing.T) {
 		return status.Current.ID == started.ID && !switchedAt.IsZero() && time.Since(switchedAt) > stallTimeout+r.Cycle.Duration()
 	}).Current
 	assert.Equal(t, api.PhaseDrain, held.Phase)
-	assert.Equal(t, api.CauseDependent, mapCauses(held.Holdouts)["r3"])
+	assert.Equal(t, api.CauseDependent, mapCauses(held.BlockingRouters)["r3"])
 }

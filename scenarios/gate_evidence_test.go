@@ -41,7 +41,7 @@ func (l *testLab) waitForResult(id string) api.Rollover {
 	return l.waitForRollover(id, "it has finished", func(rollover api.Rollover) bool { return rollover.IsFinished() })
 }
 
-func mapCauses(routers []api.Holdout) map[string]string {
+func mapCauses(routers []api.BlockingRouter) map[string]string {
 	causes := map[string]string{}
 	for _, router := range routers {
 		causes[router.Router] = router.Cause
@@ -72,9 +72,9 @@ func TestRolloverWaitsForCutOffRouterWhileAnotherRejectsUnsignedRoutes(t *testin
 			held := star.waitForRollover(id, "it has left the stage or been in it for three cycles", func(rollover api.Rollover) bool {
 				return !rollover.SigningSwitchedAt.IsZero() || time.Since(rollover.StartedAt) > 3*starCycle
 			})
-			require.Equal(t, api.WaitHoldouts, held.WaitCause, "phase %s", held.Phase)
+			require.Equal(t, api.WaitBlockingRouters, held.WaitCause, "phase %s", held.Phase)
 			require.Equal(t, api.PhaseStage, held.Phase)
-			assert.Equal(t, map[string]string{name: api.CauseSilent}, mapCauses(held.Holdouts))
+			assert.Equal(t, map[string]string{name: api.CauseSilent}, mapCauses(held.BlockingRouters))
 			assert.Greater(t, time.Until(held.Deadline), 100*starCycle)
 			assert.Contains(t, star.runCommand("rollover", "status", "a").Stdout, "--allow-fallback")
 			heal()
@@ -91,7 +91,7 @@ func TestStatusTellsAPausedRouterFromItsCutOffCaches(t *testing.T) {
 	id := star.startRollover()
 	waitForCause := func(expected string) {
 		star.waitForRollover(id, "c has the cause "+expected, func(rollover api.Rollover) bool {
-			return mapCauses(rollover.Holdouts)["c"] == expected
+			return mapCauses(rollover.BlockingRouters)["c"] == expected
 		})
 	}
 	waitForCause(api.CauseSilent)
@@ -112,7 +112,7 @@ func TestResultNamesTheRouterThatConfirmedNeitherDrainNorRevocation(t *testing.T
 	result := star.waitForResult(star.startRollover())
 	assert.Equal(t, api.DrainUnconfirmed, result.DrainResult)
 	assert.Equal(t, map[string]string{"c": api.CauseSilent}, mapCauses(result.Skipped))
-	assert.Equal(t, map[string]string{"c": api.CauseSilent}, mapCauses(result.Holdouts))
+	assert.Equal(t, map[string]string{"c": api.CauseSilent}, mapCauses(result.BlockingRouters))
 }
 
 func TestEmergencyOnASignerThatCannotBeToldIsNotShownAsClean(t *testing.T) {

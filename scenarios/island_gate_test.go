@@ -52,7 +52,7 @@ func (s *starLab) requireCompleteRollover(flags ...string) {
 	s.t.Helper()
 	result := s.waitForResult(s.startRollover(flags...))
 	require.Equal(s.t, api.DrainComplete, result.DrainResult)
-	require.Zero(s.t, result.HoldoutCount)
+	require.Zero(s.t, result.BlockingRouterCount)
 	s.t.Logf("the rollover took %.2f s", result.TotalSeconds)
 }
 
@@ -161,11 +161,12 @@ func TestFederationExemptsARouterThatHoldsAGate(t *testing.T) {
 	s := initIslands(t, stubCustomer)
 	labtest.UpLab(t, s.Inventory)
 	s.cutOffRouters("router:c")
-	waitForHoldout := func(id string) {
-		s.waitForRollover(id, "only c holds it", func(r api.Rollover) bool { return r.HoldoutCount == 1 && r.Holdouts[0].Router == "c" })
+	waitForBlockingRouter := func(id string) {
+		s.waitForRollover(id, "only c holds it",
+			func(r api.Rollover) bool { return r.BlockingRouterCount == 1 && r.BlockingRouters[0].Router == "c" })
 	}
 	id := s.startRollover()
-	waitForHoldout(id)
+	waitForBlockingRouter(id)
 	assert.Contains(t, s.runCommand("rollover", "exempt", "AS64505/typo", "--for", "1h").Stderr, `no enrolled router "typo"`)
 	assert.Contains(t, s.runCommand("rollover", "exempt", "c").Stderr, "--for or --end")
 	s.runJSON(nil, "rollover", "exempt", "c", "--for", "1h", "--reason", "ticket 1")
@@ -183,7 +184,7 @@ func TestFederationExemptsARouterThatHoldsAGate(t *testing.T) {
 	s.runJSON(nil, "rollover", "exempt", "c", "--end")
 	s.runJSON(&exemptions, "rollover", "exempt")
 	assert.Empty(t, exemptions)
-	waitForHoldout(s.startRollover())
+	waitForBlockingRouter(s.startRollover())
 }
 
 // addObserver adds a standard customer to a router and waits for its routes.

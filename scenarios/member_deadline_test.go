@@ -106,12 +106,12 @@ func TestStatusExplainsAGateThatACutOffRouterHolds(t *testing.T) {
 	connections := scenario.ListCutConnections(lab.Inventory, scenario.ScopeView, lab.FindNode("router:r5"))
 	lab.blockConnections(func(connection inventory.Connection) bool { return slices.Contains(connections, connection) })
 	lab.runJSON(nil, "rollover", "start", "r4")
-	holdout := lab.waitForStatus("r5 is named as silent", func(status api.RolloverStatus) bool {
+	blockingRouter := lab.waitForStatus("r5 is named as silent", func(status api.RolloverStatus) bool {
 		require.NotNil(t, status.Current, "no holdout had the cause %q", api.CauseSilent)
-		return len(status.Current.Holdouts) == 1 && status.Current.Holdouts[0].Cause == api.CauseSilent
-	}).Current.Holdouts[0]
-	assert.Contains(t, holdout.NextStep, "cache")
-	assert.NotZero(t, holdout.WaitEndsAt)
+		return len(status.Current.BlockingRouters) == 1 && status.Current.BlockingRouters[0].Cause == api.CauseSilent
+	}).Current.BlockingRouters[0]
+	assert.Contains(t, blockingRouter.NextStep, "cache")
+	assert.NotZero(t, blockingRouter.WaitEndsAt)
 	assert.Equal(t, "r5", lab.waitUntilIdle().Last.Skipped[0].Router)
 }
 

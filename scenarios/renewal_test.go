@@ -272,18 +272,18 @@ func TestRevokedIdentityCannotRenew(t *testing.T) {
 		return
 	}
 	l := startShortLivedLab(t, "--standby-cas")
-	stolen := l.issueCredentials(64500, "operator", "anna", "--lifetime", shortLifetime.String())
-	original := loadCredentials(stolen)
+	compromised := l.issueCredentials(64500, "operator", "anna", "--lifetime", shortLifetime.String())
+	original := loadCredentials(compromised)
 	cas := l.FilterNodes(func(node *inventory.Node) bool { return node.Role == identity.RoleCA && node.ASN == 64500 })
 	time.Sleep(shortLifetime / 2)
-	require.Zero(t, l.runWithCredentials(stolen, "key", "list").ExitCode)
-	renewed := loadCredentials(stolen)
+	require.Zero(t, l.runWithCredentials(compromised, "key", "list").ExitCode)
+	renewed := loadCredentials(compromised)
 	require.True(t, renewed.Expiry().After(original.Expiry()))
 	restoreAuthority := l.backUpAuthority(64500)
 	require.NoError(t, l.supervisor.BackUpData(t.Context(), "early", cas...))
 
 	l.runJSON(nil, "tls", "revoke", "operator", "anna", "--asn", "64500")
-	assert.NotZero(t, l.runWithCredentials(stolen, "key", "list").ExitCode, "the revocation covers the renewal")
+	assert.NotZero(t, l.runWithCredentials(compromised, "key", "list").ExitCode, "the revocation covers the renewal")
 	assert.Equal(t, "revoked", l.listCertificateStates()["64500/operator/anna"])
 
 	// Both hosts return from before the revocation, and the other one takes over.

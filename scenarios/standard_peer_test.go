@@ -134,7 +134,7 @@ func TestRolloverWaitsForACutOffRouterWhosePeerCannotBeAsked(t *testing.T) {
 		return !rollover.SigningSwitchedAt.IsZero() || time.Since(rollover.StartedAt) > 3*starCycle
 	})
 	require.Equal(t, api.PhaseStage, held.Phase)
-	assert.Equal(t, map[string]string{"b": api.CauseSilent}, mapCauses(held.Holdouts))
+	assert.Equal(t, map[string]string{"b": api.CauseSilent}, mapCauses(held.BlockingRouters))
 	heal()
 	l.waitForRollover(id, "it has switched", func(rollover api.Rollover) bool { return !rollover.SigningSwitchedAt.IsZero() })
 	l.signRoutes()

@@ -135,7 +135,7 @@ func (s *starLab) rollKey(name string, flags ...string) (rollover api.Rollover) 
 		rollover = api.Rollover{ID: rollover.ID}
 		err := s.Get(s.t.Context(), authority, api.PathRollovers+"/"+rollover.ID, &rollover)
 		if err == nil && rollover.RevocationAcknowledgedAt.IsZero() {
-			err = fmt.Errorf("the rollover of %s is in phase %s with holdouts %+v", name, rollover.Phase, rollover.Holdouts)
+			err = fmt.Errorf("the rollover of %s is in phase %s with holdouts %+v", name, rollover.Phase, rollover.BlockingRouters)
 		}
 		return err
 	})

@@ -25,7 +25,7 @@ func ApplyCommits[State any](fold Fold[State], state State, sequence []*Commit) 
 	return state, nil
 }
 
-// SelectReplayEvents returns those of lost, which were decided on top of revision base, that no commit of chain has overtaken.
+// SelectReplayEvents returns those of lost, which were decided on top of revision base, that no commit of chain has superseded.
 // A decision that the fork has too, that was replayed with an earlier base, or whose origin is in predecessors overtakes nothing.
 // If chain no longer has every commit since base, each subject may have changed.
 func SelectReplayEvents[State any](

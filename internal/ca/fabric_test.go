@@ -116,7 +116,7 @@ func (m *mockFabric) submitReports(context.Context) {
 		message.Router = name
 		message.Answers = nil
 		for _, probe := range m.probes {
-			answer := api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, Quiescent: probe.PreviousWave != 0}
+			answer := api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, Quiescent: probe.PreviousProbeRound != 0}
 			if m.isBlocked(api.PhaseDrain) || probe.Key.SKI == status.SigningSKI {
 				answer.RouteCount = 7
 			}

@@ -22,12 +22,12 @@ const (
 	alarmNotCertified  = "ca_not_certified"
 )
 
-// NewLeaseFile returns the file of a lease.Keeper.
+// NewLeaseFile returns the file of a lease.Renewer.
 func NewLeaseFile(settings *Config, alarms *daemon.Alarms) *StateFile[lease.State] {
 	return NewStateFile[lease.State](settings, leaseFileName, alarms, alarmLeaseNotSaved)
 }
 
-// openLease creates the process's Keeper unless it has one, and serves the lease's status.
+// openLease creates the process's Renewer unless it has one, and serves the lease's status.
 func (n *Node) openLease() error {
 	n.leaseFile = NewLeaseFile(n.Settings, n.Daemon.Alarms)
 	if n.Lease == nil {
@@ -35,7 +35,7 @@ func (n *Node) openLease() error {
 		if err != nil {
 			return err
 		}
-		n.Lease = lease.NewKeeper(n.describeHolder(), state)
+		n.Lease = lease.NewRenewer(n.describeHolder(), state)
 	}
 	n.Repository.SetLease(n.Lease.GetLease().LeaseID)
 	httpapi.HandleQuery(n.Daemon.Mux, "GET "+api.PathLease, httpapi.AllowRead, func(*http.Request) (api.LeaseStatus, error) {
@@ -62,12 +62,12 @@ func (n *Node) handleTakeover(request *http.Request) (api.LeaseStatus, error) {
 }
 
 // TakeOverLease answers an operator's request to make process the holder.
-func TakeOverLease(request *http.Request, keeper *lease.Keeper, process *daemon.Daemon) (api.LeaseStatus, error) {
+func TakeOverLease(request *http.Request, renewer *lease.Renewer, process *daemon.Daemon) (api.LeaseStatus, error) {
 	process.Logger.Info("lease takeover requested", "actor", httpapi.GetCaller(request).String())
 	ctx, cancel := context.WithTimeout(request.Context(), AcknowledgementTimeout)
 	defer cancel()
-	keeper.TakeOver(ctx)
-	status := keeper.GetStatus()
+	renewer.TakeOver(ctx)
+	status := renewer.GetStatus()
 	if status.State != api.LeaseActive || status.Error != "" {
 		return status, httpapi.Errorf(http.StatusServiceUnavailable, "the repository has not confirmed the lease: %s", status.Error)
 	}

@@ -38,7 +38,7 @@ type instance struct {
 	Settings *Config
 	// files is the result of the last successful load.
 	files atomic.Pointer[loadedFiles]
-	Lease *lease.Keeper
+	Lease *lease.Renewer
 	// Ledger is read by the standby too, which can therefore order the requests that it gets after a takeover.
 	Ledger *follower.Follower
 	keys   *keyRing

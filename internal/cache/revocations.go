@@ -136,7 +136,7 @@ func (s *revocationStore) removeExpiredBatches(ctx context.Context, now time.Tim
 	next := buildLog(batches)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// The next call repeats a compaction that a batch has overtaken, and none follows a file that has lost records.
+	// The next call repeats a compaction that a batch has superseded, and none follows a file that has lost records.
 	if s.log == log && !slices.ContainsFunc(kept, func(record *revocation.Record) bool { return !next.IncludesRecord(record) }) {
 		s.file.ReplaceFrames(frames...)
 		s.log, s.keptCount = next, len(next.Set)

@@ -170,7 +170,7 @@ func (k *Key) applyRevocation(entry *Entry, cause Cause) {
 			k.ReportedStolenAt = revocation.At
 		}
 		revocation.SuspectedAt = clock.SelectEarliestSet(revocation.SuspectedAt, k.Revocation.SuspectedAt)
-		// The publication has overtaken the entry of its request. At must not move, since it can be the end of the key's validity.
+		// The publication has superseded the entry of its request. At must not move, since it can be the end of the key's validity.
 		if k.Cause == CauseUnknown && cause == CauseEmergency && revocation.At.Before(k.Revocation.At) {
 			revocation.SuspectedAt = clock.SelectEarliestSet(revocation.SuspectedAt, revocation.At)
 		}

@@ -180,16 +180,17 @@ func (s *State) findStatedTime(decision Decision) time.Time {
 	return entry.GetEventTime()
 }
 
-// dropRetiredKeys makes the keys that isStolen accepts stolen ones.
-func (e *editor) dropRetiredKeys(entry *Entry, isStolen func(retirement) bool) {
+// dropRetiredKeys makes the keys that isCompromised accepts compromised ones.
+func (e *editor) dropRetiredKeys(entry *Entry, isCompromised func(retirement) bool) {
 	e.mergeRetirements()
-	if slices.ContainsFunc(e.retired, isStolen) {
-		e.retired = slices.DeleteFunc(slices.Clone(e.retired), isStolen)
+	if slices.ContainsFunc(e.retired, isCompromised) {
+		e.retired = slices.DeleteFunc(slices.Clone(e.retired), isCompromised)
 		e.notices.Version = entry.Position
 	}
 }
 
-// markCompromised records that a router's keys, the retired ones too, may be stolen. A key whose router has no name may be this router's.
+// markCompromised records that a router's keys, the retired ones too, may be compromised. A key whose router has no name may be this
+// router's.
 func (e *editor) markCompromised(member uint32, name string, entry *Entry) {
 	if name != "" {
 		router := e.editRouter(member, name)

@@ -110,7 +110,7 @@ type Router struct {
 
 	// activations is sorted by time.
 	activations []activation
-	// compromise is the latest entry which says that the router's keys may be stolen.
+	// compromise is the latest entry which says that the router's keys may be compromised.
 	compromise Decision
 	// latestCompromiseAt is later than compromise.At if that entry was restored.
 	latestCompromiseAt time.Time

@@ -81,19 +81,19 @@ func TestLostDecisionDoesNotUndoOneOfTheNewEpoch(t *testing.T) {
 
 func TestMemberRestoresRetiredKeysAndRevocationsByTheFederation(t *testing.T) {
 	l := newTestLedger(t)
-	published, lost, stolen := model.SKI{1}, model.SKI{2}, model.SKI{3}
+	published, lost, compromised := model.SKI{1}, model.SKI{2}, model.SKI{3}
 	l.observeKey(KindKeyPublished, "r1", published)
 	recovered := l.BeginEpoch(recoveryEpoch)
 	l.retireKey("r1", published)
 	l.retireKey("r1", lost)
-	l.observeKey(KindKeyPublished, "r2", stolen)
-	l.requireCode("", anchorCA, Entry{Kind: KindKeyRevokedByFederation, SKI: stolen, Proof: []byte{1}})
+	l.observeKey(KindKeyPublished, "r2", compromised)
+	l.requireCode("", anchorCA, Entry{Kind: KindKeyRevokedByFederation, SKI: compromised, Proof: []byte{1}})
 	known := l.State
 	l.State = recovered
 	l.restoreEntries(known)
 	require.Equal(t, []model.SKI{lost}, l.listRetiredSKIs(), "a key that the recovered repository publishes is not withdrawn yet")
 	require.Equal(t, known.GetNotices().Revoked, l.GetNotices().Revoked)
-	require.Equal(t, CauseFederation, l.getKey(stolen).Cause)
+	require.Equal(t, CauseFederation, l.getKey(compromised).Cause)
 
 	l.requireCode(CodeForbidden, otherCA, Entry{Kind: KindKeyRevokedByFederation, SKI: published, Proof: []byte{1}, Imported: true})
 	l.requireCode(CodeForbidden, memberOperator, Entry{Kind: KindKeyRevokedByFederation, SKI: published, Proof: []byte{1}, Imported: true})

@@ -12,13 +12,13 @@ import (
 // RevokedKey is what views must know about a revoked key.
 type RevokedKey struct {
 	Key
-	// ViewCause is Cause, unless that is CauseScheduled and the key may have been stolen since.
+	// ViewCause is Cause, unless that is CauseScheduled and the key may have been compromised since.
 	ViewCause Cause
 	// RevokedAt is when the certificate left the repository or, while it has not, the repository's time of the revocation.
 	RevokedAt time.Time
 }
 
-// exposure holds the positions of a member's last entries which say that some router's keys, and that any router's, may be stolen.
+// exposure holds the positions of a member's last entries which say that some router's keys, and that any router's, may be compromised.
 type exposure struct{ someRouter, anyRouter uint64 }
 
 // obsolescenceMargin exceeds the difference between any two clocks that accept the same certificates.

@@ -196,7 +196,7 @@ func TestMemberRevocationIsFinalAndSparesALaterEnrolment(t *testing.T) {
 	assert.False(t, l.GetMember(memberASN).IsCAKeyEnded(model.SKI{0xcd}, second))
 }
 
-func TestEmergencyMakesTheRoutersRetiredKeysStolen(t *testing.T) {
+func TestEmergencyMakesTheRoutersRetiredKeysCompromised(t *testing.T) {
 	for _, emergency := range []Entry{
 		{Kind: KindEmergencyRequested, ID: "e1", Router: "r1"},
 		{Kind: KindQuarantined, Router: "r1"},

@@ -63,12 +63,12 @@ func (c *cluster) runArchive(directory string) {
 func TestFederationCacheReturnsWhatARecoveryLostAndUndoesNothingLater(t *testing.T) {
 	c, members := startCluster(t, firstASN, secondASN)
 	stopped, running := members[0], members[1]
-	stolen := stopped.certifyRouter("r1")
-	require.NoError(t, stopped.publishKeys(t, []routerKey{stolen}))
+	compromised := stopped.certifyRouter("r1")
+	require.NoError(t, stopped.publishKeys(t, []routerKey{compromised}))
 	backup := c.takeBackup()
 
 	// The lost writes: a revocation, a log, a TLS revocation, a CA key rollover, and a new member with its log and objects.
-	require.NoError(t, stopped.publishKeys(t, []routerKey{stopped.certifyRouter("r1")}, stolen))
+	require.NoError(t, stopped.publishKeys(t, []routerKey{stopped.certifyRouter("r1")}, compromised))
 	require.NoError(t, attemptCommit(t, stopped.openLog(stopped.client), setValue("name", "stopped")))
 	running.publishSuccessor(t)
 	root := c.federation.GetAuthority(0)

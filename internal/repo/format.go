@@ -25,7 +25,7 @@ const (
 	ledgerFormatVersion byte = 3
 	// authorityFormatVersion adds the authorities' logs and revocation records.
 	authorityFormatVersion byte = 4
-	// hostingFormatVersion adds the hosting lease and the writeBasis.
+	// hostingFormatVersion adds the hosting lease and the memberRevision.
 	hostingFormatVersion byte = 5
 	maxFormatVersion          = hostingFormatVersion
 
@@ -42,7 +42,7 @@ func (s *state) hasHostingFormat() bool { return s.FormatVersion >= hostingForma
 func (s *state) getFormatVersion() byte { return max(initialFormatVersion, s.FormatVersion) }
 
 func (c *command) getFormatVersion() byte {
-	if c.StartsHostingFormat || c.HostingLeaseChange != nil || c.Basis != nil {
+	if c.StartsHostingFormat || c.HostingLeaseChange != nil || c.ExpectedRevision != nil {
 		return hostingFormatVersion
 	}
 	if c.StartsAuthorityLogs || c.ForeignPeers != nil || c.Log != nil || len(c.ServingNames) > 0 {

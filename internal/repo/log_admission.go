@@ -210,7 +210,7 @@ func (s *state) buildLogMerge(
 	for _, commit := range commits {
 		events = append(events, commit.ListImportedEvents()...)
 	}
-	// A refused event is one that a later entry has overtaken.
+	// A refused event is one that a later entry has superseded.
 	writer := ledger.Writer{Identity: identity.Identity{ASN: id.ASN, Role: identity.RoleCA, Name: "log"}.String(), Member: id.ASN, IsCA: true}
 	proposal.Ledger, _ = s.admitEvents(writer, now, issuers, events)
 	return proposal, nil

@@ -93,7 +93,7 @@ func (r *replica) commitCommand(ctx context.Context, buildCommand func(*state) (
 	return r.commitFromView(ctx, nil, true, buildCommand)
 }
 
-// commitLogWrite is commitCommand whose first attempt needs no confirmed read; see writeBasis.
+// commitLogWrite is commitCommand whose first attempt needs no confirmed read; see memberRevision.
 func (r *replica) commitLogWrite(ctx context.Context, buildCommand func(*state) (*command, error)) (*state, error) {
 	if view := r.view.Load(); hasLeader(view) && view.state.hasHostingFormat() {
 		return r.commitFromView(ctx, view, false, buildCommand)
@@ -131,7 +131,7 @@ func (r *replica) commitFromView(
 		if proposal != nil && err == nil && !proposal.continuesUpload() {
 			err = r.rates.checkRate(proposal.ASN, proposal.classifyWrite(), time.Now())
 		}
-		if !isConfirmed && (err != nil || !view.state.addWriteBasis(proposal)) {
+		if !isConfirmed && (err != nil || !view.state.addExpectedRevision(proposal)) {
 			continue
 		}
 		if err != nil && mayBeApplied { // A refusal would claim that nothing was applied.

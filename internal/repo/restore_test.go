@@ -24,12 +24,12 @@ import (
 func TestReturningReplicasRestoreWritesThatRecoveryLeftOut(t *testing.T) {
 	c, members := startCluster(t, firstASN, firstASN+1)
 	stopped, running := members[0], members[1]
-	stolenKey := stopped.certifyRouter("umea")
-	require.NoError(t, stopped.publishKeys(t, []routerKey{stolenKey}))
+	compromisedKey := stopped.certifyRouter("umea")
+	require.NoError(t, stopped.publishKeys(t, []routerKey{compromisedKey}))
 	c.requireMirrored(c.newMirror(3), stopped)
 	c.killReplicas(3)
 	c.wipeDisks(4)
-	require.NoError(t, stopped.publishKeys(t, []routerKey{stopped.certifyRouter("umea")}, stolenKey))
+	require.NoError(t, stopped.publishKeys(t, []routerKey{stopped.certifyRouter("umea")}, compromisedKey))
 	previous := running.publishSuccessor(t)
 
 	c.killReplicas(allReplicas...)
@@ -47,7 +47,7 @@ func TestReturningReplicasRestoreWritesThatRecoveryLeftOut(t *testing.T) {
 	c.requireMirrored(c.newMirror(0), stopped)
 	c.requireMirrored(c.newMirror(0), running)
 	require.True(t, slices.ContainsFunc(c.readSummary(0).Keys, func(key ledger.Key) bool {
-		return key.SKI == stolenKey.getSKI() && key.IsRevoked() && !key.IsPublished()
+		return key.SKI == compromisedKey.getSKI() && key.IsRevoked() && !key.IsPublished()
 	}))
 }
 
@@ -132,13 +132,13 @@ func TestFormerReplicaCannotForwardReports(t *testing.T) {
 
 func TestRestoredPointKeepsItsRevocations(t *testing.T) {
 	s, member := newCertifiedState(t, ledgerFormatVersion)
-	stolen, standby := member.certifyRouter("r1"), member.certifyRouter("r1")
-	first := member.issueCertificates(s.getPublisher(firstASN).Objects, []*rpki.Certificate{stolen.Certificate})
+	compromised, standby := member.certifyRouter("r1"), member.certifyRouter("r1")
+	first := member.issueCertificates(s.getPublisher(firstASN).Objects, []*rpki.Certificate{compromised.Certificate})
 	require.NoError(t, s.publishObjects(firstASN, first, time.Now()))
 	recovered := *s.state
-	second := member.issueCertificates(first, []*rpki.Certificate{standby.Certificate}, stolen.Certificate)
+	second := member.issueCertificates(first, []*rpki.Certificate{standby.Certificate}, compromised.Certificate)
 	require.NoError(t, s.publishObjects(firstASN, second, time.Now()))
-	original, _ := s.Ledger.GetKey(firstASN, stolen.SKI)
+	original, _ := s.Ledger.GetKey(firstASN, compromised.SKI)
 
 	restorePoint := func(delay time.Duration, entries ...ledger.Entry) (*state, error) {
 		current := recovered
@@ -167,7 +167,7 @@ func TestRestoredPointKeepsItsRevocations(t *testing.T) {
 	} {
 		restored, err := restorePoint(test.delay, test.entries...)
 		require.NoError(t, err, name)
-		key, _ := restored.Ledger.GetKey(firstASN, stolen.SKI)
+		key, _ := restored.Ledger.GetKey(firstASN, compromised.SKI)
 		require.False(t, key.IsPublished(), name)
 		require.WithinDuration(t, original.Revocation.At, key.Revocation.At, 0, name)
 	}
@@ -179,7 +179,7 @@ func TestRestoredPointKeepsItsRevocations(t *testing.T) {
 	require.ErrorContains(t, err, "the ledger has revoked router key", "only a restored point may add a revoked key")
 
 	s.Ledger = *s.Ledger.ApplyEntries(revocation)
-	key, _ := testutil.Must(restorePoint(0, revocation)).Ledger.GetKey(firstASN, stolen.SKI)
+	key, _ := testutil.Must(restorePoint(0, revocation)).Ledger.GetKey(firstASN, compromised.SKI)
 	require.False(t, key.IsPublished())
 	require.WithinDuration(t, original.Revocation.At, key.Revocation.At, 0)
 	_, err = restorePoint(0, revocation, ledger.Entry{Kind: ledger.KindKeyWithdrawn, Member: firstASN, SKI: standby.SKI, Time: time.Now()})

@@ -106,12 +106,12 @@ func (c *cluster) signBatch(records []byte, asn uint32, role identity.Role, name
 func TestRevocationNeedsOnlyAMajorityOfDisks(t *testing.T) {
 	c, members := startCluster(t, firstASN)
 	member := members[0]
-	retired, stolen := member.certifyRouter("r1"), member.certifyRouter("r1")
-	require.NoError(t, member.publishKeys(t, []routerKey{retired, stolen}))
+	retired, compromised := member.certifyRouter("r1"), member.certifyRouter("r1")
+	require.NoError(t, member.publishKeys(t, []routerKey{retired, compromised}))
 	requireAppended(t, member.client, ledger.Entry{
 		Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: retired.SKI, Cause: ledger.CauseScheduled,
 	})
-	require.NoError(t, member.publishKeys(t, []routerKey{stolen}, retired))
+	require.NoError(t, member.publishKeys(t, []routerKey{compromised}, retired))
 	for _, index := range allReplicas {
 		c.waitForRecord(index, retired, revocation.CauseScheduled)
 	}
@@ -119,7 +119,8 @@ func TestRevocationNeedsOnlyAMajorityOfDisks(t *testing.T) {
 	c.startReplicas(0, 1)
 	c.requireUnavailable(0, "cold start")
 	operator := c.newOperatorClient(firstASN, 0)
-	request := revocation.Request{SKI: stolen.SKI, Reason: "leaked", SuspectedAt: time.Now().Add(-3 * time.Hour).Truncate(time.Second).UTC()}
+	request := revocation.Request{SKI: compromised.SKI, Reason: "leaked",
+		SuspectedAt: time.Now().Add(-3 * time.Hour).Truncate(time.Second).UTC()}
 	_, err := operator.RevokeKey(t.Context(), request)
 	require.ErrorContains(t, err, "not durable yet")
 
@@ -138,13 +139,13 @@ func TestRevocationNeedsOnlyAMajorityOfDisks(t *testing.T) {
 	c.startReplicas(3) // It lacks the record, and verifies the operator's signature in it.
 	testutil.WaitUntil(t, testTimeout, "the cache has the record that it has skipped", func() bool {
 		c.readRecords(reader, 2)
-		return holder.GetLog().FindRecord(model.KeyID{ASN: firstASN, SKI: stolen.SKI}) != nil
+		return holder.GetLog().FindRecord(model.KeyID{ASN: firstASN, SKI: compromised.SKI}) != nil
 	})
-	require.Nil(t, c.waitForRecord(2, stolen, revocation.CauseEmergency).Justification, "a cache learns neither actor nor reason")
+	require.Nil(t, c.waitForRecord(2, compromised, revocation.CauseEmergency).Justification, "a cache learns neither actor nor reason")
 	c.waitForRecord(2, retired, revocation.CauseEmergency)
 
 	c.startReplicas(0, 1, 4)
-	decision := c.waitForLedgerCause(stolen, ledger.CauseEmergency).Revocation
+	decision := c.waitForLedgerCause(compromised, ledger.CauseEmergency).Revocation
 	require.Equal(t, ledger.Decision{Position: decision.Position, At: decision.At, Actor: "pathseal://as64500/operator/ann",
 		Reason: request.Reason, SuspectedAt: request.SuspectedAt}, decision)
 	for _, key := range c.readSummary(0).Keys {
@@ -175,12 +176,12 @@ func TestCacheReturnsTheFederationsRevocationAfterARollbackOfEveryDisk(t *testin
 
 func checkReturnAfterRollback(t *testing.T, requesterASN uint32, recordCause revocation.Cause, ledgerCause ledger.Cause) {
 	c, members := startCluster(t, firstASN)
-	stolen := members[0].certifyRouter("r1")
-	require.NoError(t, members[0].publishKeys(t, []routerKey{stolen}))
+	compromised := members[0].certifyRouter("r1")
+	require.NoError(t, members[0].publishKeys(t, []routerKey{compromised}))
 	c.killReplicas(allReplicas...)
 	backups := mapIndexes(allReplicas, c.backUpDisk)
 	c.startReplicas(allReplicas...)
-	requireRevoked(t, c.newOperatorClient(requesterASN, 0), revocation.Request{SKI: stolen.SKI})
+	requireRevoked(t, c.newOperatorClient(requesterASN, 0), revocation.Request{SKI: compromised.SKI})
 	reader, holder := c.newRecordReader()
 	c.readRecords(reader, 0)
 	c.readRecords(reader, 0)
@@ -193,9 +194,9 @@ func checkReturnAfterRollback(t *testing.T, requesterASN uint32, recordCause rev
 	require.NoError(t, Recover(&c.replicas[c.selectLongestLog()].settings, nil))
 	c.startReplicas(allReplicas...)
 	c.readRecords(reader, 3)
-	c.waitForRecord(1, stolen, recordCause)
+	c.waitForRecord(1, compromised, recordCause)
 	c.requireMirrored(c.newMirror(0), members[0])
-	c.waitForLedgerCause(stolen, ledgerCause)
+	c.waitForLedgerCause(compromised, ledgerCause)
 }
 
 func (c *cluster) selectLongestLog() (longest int) {

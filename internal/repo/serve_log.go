@@ -219,7 +219,7 @@ func (s *state) addCommit(proposal *command, issuers issuerIndex, write *logWrit
 		return err
 	}
 	admitted, refusal := s.admitEvents(write.writer, now, issuers, write.commit.Events)
-	if refusal != nil && write.commit.ReplayOf.IsZero() { // A replay repeats a decision, which a later entry may have overtaken.
+	if refusal != nil && write.commit.ReplayOf.IsZero() { // A replay repeats a decision, which a later entry may have superseded.
 		return refusal
 	}
 	merge := authority.Merge{Appended: []authority.Link{write.link}}

@@ -85,8 +85,8 @@ type command struct {
 	ASN       uint32
 	// Lease must be the current lease of ASN, except in a Replacement.
 	Lease api.LeaseID
-	// Basis, unless it is nil, must be the current one of ASN.
-	Basis *writeBasis
+	// ExpectedRevision, unless it is nil, must be the current one of ASN.
+	ExpectedRevision *memberRevision
 	// Ledger is applied together with the rest of the command.
 	Ledger *ledgerCommand
 	// Log may come with a Publication, a Roster and a Record. Otherwise at most one of the following is set.
@@ -128,7 +128,7 @@ func (s *state) getPublisher(asn uint32) publisher {
 func (s *state) applyCommand(command *command) *state {
 	// A publication that was validated before the ledger started would be missing from it.
 	isUnobserved := command.Publication != nil && command.Ledger == nil && s.hasLedger()
-	isOutdated := command.Basis != nil && *command.Basis != s.getWriteBasis(command.ASN)
+	isOutdated := command.ExpectedRevision != nil && *command.ExpectedRevision != s.getMemberRevision(command.ASN)
 	if command.Epoch != s.Position.Epoch || isUnobserved || isOutdated || !s.acceptsLedgerCommand(command.Ledger) {
 		return s
 	}

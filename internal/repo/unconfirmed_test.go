@@ -26,7 +26,7 @@ func TestUnconfirmedWriteHasNoEffectAfterAWriteThatItsValidationLacked(t *testin
 	write.commit, write.link, _ = authority.DecodeCommit(testutil.Must(commit.Encode(member.Key)).Content)
 	proposal := testutil.Must((&writeServer{replica: &replica{}}).buildLogWrite(s, write, new(publication.LogResult)))
 	proposal.Epoch = s.Position.Epoch
-	require.True(t, s.addWriteBasis(proposal))
+	require.True(t, s.addExpectedRevision(proposal))
 	proposal = testutil.Must(decodeRecord[command](testutil.Must(encodeRecord(proposal))))
 
 	newEntry := func(entry ledger.Entry) *command { return &command{Ledger: s.newLedgerCommand([]ledger.Entry{entry})} }
@@ -86,7 +86,7 @@ func TestRecentReadNeverClaimsAWriteThatItLacks(t *testing.T) {
 
 // A replica that ignores the field would apply what the others reject, or the reverse.
 func TestReplicaOfFormatFourStopsAtAFieldThatItLacks(t *testing.T) {
-	for _, proposal := range []*command{{Log: &logCommand{}, Basis: &writeBasis{}}, {HostingLeaseChange: &leaseCommand{}}} {
+	for _, proposal := range []*command{{Log: &logCommand{}, ExpectedRevision: &memberRevision{}}, {HostingLeaseChange: &leaseCommand{}}} {
 		require.Greater(t, testutil.Must(encodeRecord(proposal))[0], authorityFormatVersion, "%+v", proposal)
 	}
 }

@@ -23,11 +23,11 @@ func TestRestoredPointWithholdsAKeyThatItsReplicaHasRevoked(t *testing.T) {
 	s, member := newCertifiedState(t, ledgerFormatVersion)
 	recovered := *s.state
 	previous := s.getPublisher(firstASN).Objects
-	stolen := member.certifyRouter("r1")
-	objects := member.issueCertificates(previous, []*rpki.Certificate{stolen.Certificate})
+	compromised := member.certifyRouter("r1")
+	objects := member.issueCertificates(previous, []*rpki.Certificate{compromised.Certificate})
 	require.NoError(t, s.publishObjects(firstASN, objects, time.Now()))
 	publications := validator{superseded: s.Ledger.ApplyEntries(ledger.Entry{
-		Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: stolen.SKI, Cause: ledger.CauseEmergency, Time: time.Now(),
+		Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: compromised.SKI, Cause: ledger.CauseEmergency, Time: time.Now(),
 	})}
 
 	recovered.Position.Epoch = NewEpoch() + 1
@@ -40,29 +40,29 @@ func TestRestoredPointWithholdsAKeyThatItsReplicaHasRevoked(t *testing.T) {
 	proposal.Epoch = recovered.Position.Epoch
 	recovered.applyCommand(proposal).Ledger.VisitRevokedKeys(0, addKey)
 	require.Len(t, revoked, 1)
-	require.Equal(t, model.KeyID{ASN: firstASN, SKI: stolen.SKI}, revoked[0].KeyID)
+	require.Equal(t, model.KeyID{ASN: firstASN, SKI: compromised.SKI}, revoked[0].KeyID)
 }
 
 func TestRecoveryThatLosesAWithdrawalWithholdsTheKey(t *testing.T) {
 	c, members := startCluster(t, firstASN)
 	member, mirror := members[0], c.newMirror(0)
-	stolen := member.certifyRouter("r1")
-	require.NoError(t, member.publishKeys(t, []routerKey{stolen, member.certifyRouter("r2")}))
+	compromised := member.certifyRouter("r1")
+	require.NoError(t, member.publishKeys(t, []routerKey{compromised, member.certifyRouter("r2")}))
 	requireAppended(t, member.client, ledger.Entry{
-		Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: stolen.SKI, Cause: ledger.CauseEmergency,
+		Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: compromised.SKI, Cause: ledger.CauseEmergency,
 	})
-	require.Equal(t, []model.KeyID{{ASN: firstASN, SKI: stolen.SKI}}, c.readPreviousNotices(0).Withheld)
+	require.Equal(t, []model.KeyID{{ASN: firstASN, SKI: compromised.SKI}}, c.readPreviousNotices(0).Withheld)
 
 	c.killReplicas(allReplicas...)
 	c.wipeDisks(listOtherReplicas(0)...)
 	require.NoError(t, Recover(&c.replicas[0].settings, nil))
 	c.startReplicas(allReplicas...)
 	c.requireMirrored(mirror, member)
-	require.Equal(t, []model.KeyID{{ASN: firstASN, SKI: stolen.SKI}}, c.readPreviousNotices(1).Withheld)
-	c.waitForRecord(1, stolen, revocation.CauseEmergency)
+	require.Equal(t, []model.KeyID{{ASN: firstASN, SKI: compromised.SKI}}, c.readPreviousNotices(1).Withheld)
+	c.waitForRecord(1, compromised, revocation.CauseEmergency)
 	var slurm []byte
 	testutil.WaitForSuccess(t, testTimeout, func() (err error) { slurm, err = c.fetchFile(0, api.PathSLURM); return err })
-	require.Contains(t, string(slurm), base64.RawURLEncoding.EncodeToString(stolen.SKI[:]))
+	require.Contains(t, string(slurm), base64.RawURLEncoding.EncodeToString(compromised.SKI[:]))
 }
 
 func TestEachEndOfOriginsChangesTheVersionOfTheNotices(t *testing.T) {

@@ -36,7 +36,7 @@ type routerState struct {
 	hasReported bool
 	// lastReportAt is the time of the record's creation until the router has reported.
 	lastReportAt time.Time
-	// report has sorted degraded ASNs, and answers sorted by waveID. degradedSet is equal for equal lists of the former.
+	// report has sorted degraded ASNs, and answers sorted by probeRoundID. degradedSet is equal for equal lists of the former.
 	report      api.RouterReport
 	degradedSet unique.Handle[string]
 	summary     answerSummary

@@ -10,42 +10,45 @@ import (
 // maxExceptionCount bounds the answers that a summary lists up to its watermark, and those that it lists beyond it.
 const maxExceptionCount = 256
 
-// maxRepeatCount bounds, apart from those, the answers of zero that ask for another wave. A restarted router gives one for every probe,
-// and no gate starts its next wave without it, so this is how many keys can finish per wave. See journal/continental.md.
+// maxRepeatCount bounds, apart from those, the answers of zero that ask for another probe round. A restarted router gives one for every
+// probe, and no gate starts its next probe round without it, so this is how many keys can finish per probe round. See
+// journal/continental.md.
 const maxRepeatCount = 1024
 
 // unansweredRouteCount marks, among the answers of a summary, a probe that the router has not answered.
 const unansweredRouteCount = -1
 
-// waveID identifies a probe, because a network never reuses a wave.
-type waveID struct {
-	wave uint64
-	asn  uint32
+// probeRoundID identifies a probe, because a network never reuses a probe round.
+type probeRoundID struct {
+	round uint64
+	asn   uint32
 }
 
-func getProbeID(probe api.Probe) waveID { return waveID{probe.Wave, probe.Key.ASN} }
+func getProbeID(probe api.Probe) probeRoundID { return probeRoundID{probe.ProbeRound, probe.Key.ASN} }
 
-func getAnswerID(answer *api.ProbeAnswer) waveID { return waveID{answer.Wave, answer.Key.ASN} }
+func getAnswerID(answer *api.ProbeAnswer) probeRoundID {
+	return probeRoundID{answer.ProbeRound, answer.Key.ASN}
+}
 
 func compareAnswers(x, y api.ProbeAnswer) int {
-	return compareWaveIDs(getAnswerID(&x), getAnswerID(&y))
+	return compareProbeRoundIDs(getAnswerID(&x), getAnswerID(&y))
 }
 
-// compareWaveIDs orders by network first, as RTR does, so a router's answers arrive nearly sorted.
-func compareWaveIDs(x, y waveID) int {
+// compareProbeRoundIDs orders by network first, as RTR does, so a router's answers arrive nearly sorted.
+func compareProbeRoundIDs(x, y probeRoundID) int {
 	if x.asn != y.asn {
 		return cmp.Compare(x.asn, y.asn)
 	}
-	return cmp.Compare(x.wave, y.wave)
+	return cmp.Compare(x.round, y.round)
 }
 
-// normalizeAnswers sorts answers in place by waveID, and keeps one for each.
+// normalizeAnswers sorts answers in place by probeRoundID, and keeps one for each.
 func normalizeAnswers(answers []api.ProbeAnswer) []api.ProbeAnswer {
 	// An insertion sort is linear while only the few answers of one network are out of order.
 	moveCount, hasDuplicates := 0, false
 	for index := 1; index < len(answers) && moveCount <= 4*len(answers); index++ {
 		for position := index; position > 0; position-- {
-			order := compareWaveIDs(getAnswerID(&answers[position-1]), getAnswerID(&answers[position]))
+			order := compareProbeRoundIDs(getAnswerID(&answers[position-1]), getAnswerID(&answers[position]))
 			if order <= 0 {
 				hasDuplicates = hasDuplicates || order == 0
 				break
@@ -64,7 +67,7 @@ func normalizeAnswers(answers []api.ProbeAnswer) []api.ProbeAnswer {
 
 // findAnswer searches a result of normalizeAnswers. Without a match, the result has unansweredRouteCount.
 func findAnswer(answers []api.ProbeAnswer, probe api.Probe) (answer api.ProbeAnswer, isFound bool) {
-	answer = api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: unansweredRouteCount}
+	answer = api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, RouteCount: unansweredRouteCount}
 	index, isFound := slices.BinarySearchFunc(answers, answer, compareAnswers)
 	if isFound {
 		answer = answers[index]
@@ -80,17 +83,17 @@ type answerSummary struct {
 	listVersion uint64
 }
 
-// hasPassed reports whether answer needs no further wave.
+// hasPassed reports whether answer needs no further probe round.
 func hasPassed(probe api.Probe, answer api.ProbeAnswer) bool {
-	return answer.RouteCount == 0 && (answer.Quiescent || probe.PreviousWave == 0 && !probe.CountOnly)
+	return answer.RouteCount == 0 && (answer.Quiescent || probe.PreviousProbeRound == 0 && !probe.CountOnly)
 }
 
 // matchAnswers returns a function that is findAnswer for the probe with an index, and takes linear time for all.
 func (l *islandList) matchAnswers(answers []api.ProbeAnswer) func(index int) (api.ProbeAnswer, bool) {
 	matches, position := make([]int32, len(l.probes)), 0 // Each is 0, or one more than a position in answers.
-	for _, index := range l.byWaveID {
+	for _, index := range l.byProbeRoundID {
 		id := getProbeID(l.probes[index].Probe)
-		for position < len(answers) && compareWaveIDs(getAnswerID(&answers[position]), id) < 0 {
+		for position < len(answers) && compareProbeRoundIDs(getAnswerID(&answers[position]), id) < 0 {
 			position++
 		}
 		if position < len(answers) && getAnswerID(&answers[position]) == id {

@@ -18,7 +18,7 @@ func TestAnswersAreNormalizedFromAnyOrder(t *testing.T) {
 		answers := make([]api.ProbeAnswer, random.IntN(60))
 		disorder := 1 + random.Uint32N(30)
 		for index := range answers {
-			answers[index] = api.ProbeAnswer{Key: model.KeyID{ASN: uint32(index/3) + random.Uint32N(disorder)}, Wave: random.Uint64N(40)}
+			answers[index] = api.ProbeAnswer{Key: model.KeyID{ASN: uint32(index/3) + random.Uint32N(disorder)}, ProbeRound: random.Uint64N(40)}
 		}
 		require.True(t, slices.Equal(sortedset.New(answers, compareAnswers), normalizeAnswers(answers)))
 	}

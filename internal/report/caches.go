@@ -91,7 +91,7 @@ func (a *Aggregator) countLiveCaches(record *routerRecord, now time.Time) (count
 
 // listDisconnected returns the external routers of network asn for which no cache lists a session.
 // Those without an address cannot be told apart, so all of them are returned if there are too few sessions.
-func (a *Aggregator) listDisconnected(asn uint32, now time.Time) (disconnected []api.Holdout) {
+func (a *Aggregator) listDisconnected(asn uint32, now time.Time) (disconnected []api.BlockingRouter) {
 	routers := a.externalRouters[asn]
 	if len(routers) == 0 {
 		return nil
@@ -104,7 +104,7 @@ func (a *Aggregator) listDisconnected(asn uint32, now time.Time) (disconnected [
 			unaddressed = append(unaddressed, router.Name)
 		} else if countSessions(ownCaches, address)+countSessions(backupCaches, address) == assignedCounts[address] {
 			reason := "no cache reports an RTR session from " + address.String()
-			disconnected = append(disconnected, newHoldout(routerID{asn, router.Name}, api.CauseNoRTRSession, reason))
+			disconnected = append(disconnected, newBlockingRouter(routerID{asn, router.Name}, api.CauseNoRTRSession, reason))
 		} else {
 			assignedCounts[address]++
 		}
@@ -112,7 +112,7 @@ func (a *Aggregator) listDisconnected(asn uint32, now time.Time) (disconnected [
 	if !hasSpareSessions(ownCaches, assignedCounts, len(unaddressed)) {
 		for _, name := range unaddressed {
 			reason := "the network's caches report fewer RTR sessions than it has external routers"
-			disconnected = append(disconnected, newHoldout(routerID{asn, name}, api.CauseNoRTRSession, reason))
+			disconnected = append(disconnected, newBlockingRouter(routerID{asn, name}, api.CauseNoRTRSession, reason))
 		}
 	}
 	return disconnected
@@ -153,24 +153,24 @@ func hasSpareSessions(caches []*cacheRecord, assignedCounts map[netip.Addr]int, 
 }
 
 // addDisconnected takes the result of listAllDisconnected. An external router can be only in an island of unknown extent.
-func addDisconnected(evidence *api.GateEvidence, disconnected []api.Holdout) {
+func addDisconnected(evidence *api.GateEvidence, disconnected []api.BlockingRouter) {
 	if evidence.NonReportingCount > 0 {
-		evidence.Disconnected, evidence.DisconnectedCount = disconnected[:min(len(disconnected), maxNamedHoldouts)], len(disconnected)
+		evidence.Disconnected, evidence.DisconnectedCount = disconnected[:min(len(disconnected), maxNamedBlockingRouters)], len(disconnected)
 	}
 }
 
 // listAllDisconnected is listDisconnected for the federation. It includes the routers that cannot
 // report and whose CA has not said whether they are external.
-func (a *Aggregator) listAllDisconnected(now time.Time) (disconnected []api.Holdout) {
+func (a *Aggregator) listAllDisconnected(now time.Time) (disconnected []api.BlockingRouter) {
 	for index, id := range a.nonReporting {
 		if _, isDeclared := a.externalRouters[id.asn]; !isDeclared {
 			reason := "its RTR session is unknown: its CA is down"
-			disconnected = append(disconnected, newHoldout(id, api.CauseNoRTRSession, reason))
+			disconnected = append(disconnected, newBlockingRouter(id, api.CauseNoRTRSession, reason))
 		} else if index == 0 || a.nonReporting[index-1].asn != id.asn {
 			disconnected = append(disconnected, a.listDisconnected(id.asn, now)...)
 		}
 	}
-	return slices.DeleteFunc(disconnected, func(router api.Holdout) bool {
+	return slices.DeleteFunc(disconnected, func(router api.BlockingRouter) bool {
 		return now.Before(a.exemptions[api.ComputeReporterID(router.ASN, router.Router)])
 	})
 }

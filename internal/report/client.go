@@ -33,11 +33,11 @@ func (c *Client) QueryGates(ctx context.Context, request GateRequest) (GateRespo
 	return response, err
 }
 
-// convertDeadlines converts the holdouts' deadlines from the leader's service clock to the caller's clock.
+// convertDeadlines converts the blocking routers' deadlines from the leader's service clock to the caller's clock.
 func (r *GateResponse) convertDeadlines(now time.Time) {
 	for _, evidence := range r.Evidence {
-		for index := range evidence.Holdouts {
-			if deadline := &evidence.Holdouts[index].WaitEndsAt; !deadline.IsZero() {
+		for index := range evidence.BlockingRouters {
+			if deadline := &evidence.BlockingRouters[index].WaitEndsAt; !deadline.IsZero() {
 				*deadline = now.Add(deadline.Sub(r.Clock.MeasuredAt)).Round(0)
 			}
 		}

@@ -16,7 +16,7 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-func listNames(routers []api.Holdout) (names []string) {
+func listNames(routers []api.BlockingRouter) (names []string) {
 	for _, router := range routers {
 		names = append(names, router.Router)
 	}
@@ -35,7 +35,7 @@ func TestOnlyAProbeWhoseGateAllowsTheFallbackLacksKeepsSignatures(t *testing.T) 
 		server := startServer(enrolRouters("r1"))
 		otherProbe := testProbe
 		otherProbe.Key.SKI[0]++
-		otherProbe.Wave++
+		otherProbe.ProbeRound++
 		var known knownProbes
 		for sequence, allowsFallback := range []bool{false, true, false} {
 			// The flags that only the leader sets must not yield further probes.
@@ -87,7 +87,7 @@ func TestSurveySumsAnswersAndLeavesNoProbe(t *testing.T) {
 			report := api.RouterReport{ASN: 64501, Router: name, Position: testPosition, Fresh: true, Details: details}
 			for _, routeCount := range routeCounts {
 				report.Answers = append(report.Answers,
-					api.ProbeAnswer{Key: testProbe.Key, Wave: 5, RouteCount: routeCount, Quiescent: name == "fast"})
+					api.ProbeAnswer{Key: testProbe.Key, ProbeRound: 5, RouteCount: routeCount, Quiescent: name == "fast"})
 			}
 			request := &cacheRequest{Reports: []packedReport{packReport(report)}, HasPush: true}
 			_, addErr := server.addReports(identity.Identity{ASN: 64501}, request)
@@ -102,7 +102,7 @@ func TestSurveySumsAnswersAndLeavesNoProbe(t *testing.T) {
 			assert.Empty(t, response.PackedProbes, "a cache of release 0.3 takes these for drain probes")
 			assert.NotEmpty(t, response.PackedCountProbes)
 		})
-		request := SurveyRequest{Wave: 5, Keys: []model.KeyID{testProbe.Key}, Position: testPosition}
+		request := SurveyRequest{ProbeRound: 5, Keys: []model.KeyID{testProbe.Key}, Position: testPosition}
 		survey, err := connectClient(server, testASN, identity.RoleCA).SurveyRouters(t.Context(), request)
 		require.NoError(t, err)
 		assert.Equal(t, 800, survey.RouteCount)

@@ -20,15 +20,15 @@ const (
 
 // emergencyState is what the gates of emergencies wait for.
 type emergencyState struct {
-	waves api.EmergencyWaves
+	rounds api.EmergencyProbeRounds
 	// purgePositions is sorted, and has at most one position for each network.
 	purgePositions []model.Position
 }
 
 // hasAdditionsTo reports whether s waits for anything that previous does not.
 func (s emergencyState) hasAdditionsTo(previous emergencyState) bool {
-	for wave := range s.waves {
-		if !previous.waves[wave] {
+	for round := range s.rounds {
+		if !previous.rounds[round] {
 			return true
 		}
 	}
@@ -40,7 +40,7 @@ func (s emergencyState) hasAdditionsTo(previous emergencyState) bool {
 
 // isAdvancedBy reports whether the change of a router's report from previous to next can open an emergency's gate.
 func (s emergencyState) isAdvancedBy(previous, next *api.RouterReport) bool {
-	return s.waves.HasNewZeroAnswer(previous.Answers, next.Answers) ||
+	return s.rounds.HasNewZeroAnswer(previous.Answers, next.Answers) ||
 		slices.ContainsFunc(s.purgePositions, func(position model.Position) bool {
 			return previous.Position.Compare(position) < 0 && next.Position.Compare(position) >= 0
 		})

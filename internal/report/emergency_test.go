@@ -25,7 +25,7 @@ func startBusyCache(t *testing.T) *busyCache {
 	cache := &busyCache{server: startServer(testRouterList)}
 	request := GateRequest{Sequence: 1, Epoch: testPosition.Epoch}
 	for index := range uint64(maxProbesPerNetwork) {
-		request.Gates = append(request.Gates, api.GateQuery{Probe: api.Probe{Key: model.KeyID{ASN: 64502}, Wave: 1_000_000 + index}})
+		request.Gates = append(request.Gates, api.GateQuery{Probe: api.Probe{Key: model.KeyID{ASN: 64502}, ProbeRound: 1_000_000 + index}})
 	}
 	_, err := connectClient(cache.server, 64502, identity.RoleCA).QueryGates(t.Context(), request)
 	require.NoError(t, err)
@@ -44,7 +44,7 @@ func startBusyCache(t *testing.T) *busyCache {
 			cache.listCount.Add(1)
 			report.Answers = nil
 			for _, probe := range probes {
-				report.Answers = append(report.Answers, api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave})
+				report.Answers = append(report.Answers, api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound})
 			}
 			submitLater()
 		},
@@ -64,13 +64,13 @@ func TestEmergencyDoesNotWaitForThePausesOfScheduledRollovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := startBusyCache(t).server
 		for name, gate := range map[string]api.GateQuery{
-			"first wave":  {Probe: api.Probe{Key: testProbe.Key, Wave: 7, Emergency: true}},
+			"first wave":  {Probe: api.Probe{Key: testProbe.Key, ProbeRound: 7, Emergency: true}},
 			"second wave": {Probe: testProbe},
 			"purge":       {Position: testPosition, FreshOnly: true, Emergency: true},
 		} {
 			assert.Less(t, waitForOpenGate(t, server, gate), 50*time.Millisecond, name)
 		}
-		assert.Greater(t, waitForOpenGate(t, server, api.GateQuery{Probe: api.Probe{Key: testProbe.Key, Wave: 9}}), 100*time.Millisecond)
+		assert.Greater(t, waitForOpenGate(t, server, api.GateQuery{Probe: api.Probe{Key: testProbe.Key, ProbeRound: 9}}), 100*time.Millisecond)
 	})
 }
 
@@ -79,9 +79,9 @@ func TestEndlessEmergenciesAddBoundedExchanges(t *testing.T) {
 		const duration = 10 * time.Second
 		cache := startBusyCache(t)
 		client := connectClient(cache.server, testASN, identity.RoleCA)
-		for wave := uint64(1); wave <= uint64(duration/(10*time.Millisecond)); wave++ {
-			gates := []api.GateQuery{{Probe: api.Probe{Key: testProbe.Key, Wave: wave, Emergency: true}}}
-			_, err := client.QueryGates(t.Context(), GateRequest{Sequence: wave, Epoch: testPosition.Epoch, Gates: gates})
+		for round := uint64(1); round <= uint64(duration/(10*time.Millisecond)); round++ {
+			gates := []api.GateQuery{{Probe: api.Probe{Key: testProbe.Key, ProbeRound: round, Emergency: true}}}
+			_, err := client.QueryGates(t.Context(), GateRequest{Sequence: round, Epoch: testPosition.Epoch, Gates: gates})
 			require.NoError(t, err)
 			time.Sleep(10 * time.Millisecond)
 		}

@@ -13,10 +13,10 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-func TestHoldoutNamesCauseAndNextStep(t *testing.T) {
+func TestBlockingRouterNamesCauseAndNextStep(t *testing.T) {
 	stage, drain := api.GateQuery{Position: testPosition}, api.GateQuery{Probe: testProbe}
 	older := model.Position{Epoch: 2, Serial: 9}
-	answers := []api.ProbeAnswer{{Key: testProbe.Key, Wave: testProbe.Wave, RouteCount: 3}}
+	answers := []api.ProbeAnswer{{Key: testProbe.Key, ProbeRound: testProbe.ProbeRound, RouteCount: 3}}
 	for cause, test := range map[string]struct {
 		query   api.GateQuery
 		report  api.RouterReport
@@ -35,11 +35,11 @@ func TestHoldoutNamesCauseAndNextStep(t *testing.T) {
 		aggregator.SetRouterList(testRouterList, testStart)
 		test.report.ASN, test.report.Router = 64501, "r1"
 		aggregator.AddReport(test.report, testStart)
-		holdouts := aggregator.EvaluateGate(testASN, test.query, testStart.Add(test.silence)).Holdouts
-		require.Len(t, holdouts, 1, cause)
-		assert.Equal(t, cause, holdouts[0].Cause)
-		assert.NotEmpty(t, holdouts[0].NextStep, cause)
-		assert.Equal(t, cause == api.CauseSilent, holdouts[0].WaitEndsAt.Equal(testStart.Add(2*testCycle)), cause)
+		blockingRouters := aggregator.EvaluateGate(testASN, test.query, testStart.Add(test.silence)).BlockingRouters
+		require.Len(t, blockingRouters, 1, cause)
+		assert.Equal(t, cause, blockingRouters[0].Cause)
+		assert.NotEmpty(t, blockingRouters[0].NextStep, cause)
+		assert.Equal(t, cause == api.CauseSilent, blockingRouters[0].WaitEndsAt.Equal(testStart.Add(2*testCycle)), cause)
 	}
 }
 
@@ -51,22 +51,22 @@ func TestEvidenceTotalsRoutesAndNamesSkippedRouters(t *testing.T) {
 		routerList = append(routerList, api.EnrolledRouter{ASN: 64501, Name: name, Reporting: true})
 	}
 	aggregator.SetRouterList(routerList, testStart)
-	query := api.GateQuery{Probe: api.Probe{Key: testProbe.Key, Wave: 1}}
+	query := api.GateQuery{Probe: api.Probe{Key: testProbe.Key, ProbeRound: 1}}
 	evidence := aggregator.EvaluateGate(testASN, query, now)
 	assert.True(t, evidence.IsMajoritySilent())
 	assert.Equal(t, 4, evidence.SkippedCount)
 	assert.False(t, evidence.IsOpen(query))
 
 	for name, routeCount := range map[string]int{"a": 5, "b": 7, "c": 0} {
-		answers := []api.ProbeAnswer{{Key: testProbe.Key, Wave: 1, RouteCount: routeCount}}
+		answers := []api.ProbeAnswer{{Key: testProbe.Key, ProbeRound: 1, RouteCount: routeCount}}
 		aggregator.AddReport(api.RouterReport{ASN: 64501, Router: name, Answers: answers}, now)
 	}
 	evidence = aggregator.EvaluateGate(testASN, query, now)
 	require.Len(t, evidence.Skipped, 1)
 	assert.Equal(t, "dead", evidence.Skipped[0].Router)
-	evidence.Holdouts, evidence.Skipped = nil, nil
+	evidence.BlockingRouters, evidence.Skipped = nil, nil
 	assert.Equal(t, api.GateEvidence{
-		HoldoutCount: 2, DependentCount: 2, RouteCount: 12, AnsweredCount: 3, SkippedCount: 1, EnrolledCount: 4, ReportedCount: 3,
+		BlockingRouterCount: 2, DependentCount: 2, RouteCount: 12, AnsweredCount: 3, SkippedCount: 1, EnrolledCount: 4, ReportedCount: 3,
 		NetworkCount: 1, ReportedNetworkCount: 1, HasIslands: true,
 	}, evidence)
 }
@@ -87,10 +87,10 @@ func TestSilenceCountsFromTheCachesLastReportAcrossElections(t *testing.T) {
 			}
 			response, err := client.QueryGates(t.Context(), request)
 			require.NoError(t, err)
-			isOpen = response.Evidence[0].HoldoutCount == 0
-			for _, holdout := range response.Evidence[0].Holdouts {
+			isOpen = response.Evidence[0].BlockingRouterCount == 0
+			for _, blockingRouter := range response.Evidence[0].BlockingRouters {
 				if time.Since(start) > testCycle {
-					assert.WithinDuration(t, start.Add(2*testCycle), holdout.WaitEndsAt, time.Second)
+					assert.WithinDuration(t, start.Add(2*testCycle), blockingRouter.WaitEndsAt, time.Second)
 				}
 			}
 		}
@@ -116,9 +116,9 @@ func TestRoutersOfOneNetworkAreNoMajority(t *testing.T) {
 		aggregator.AddReport(api.RouterReport{ASN: router.ASN, Router: router.Name}, now)
 	}
 	assert.True(t, aggregator.EvaluateGate(testASN, query, now).HasMajorityAnswered())
-	query.Probe.Wave++
+	query.Probe.ProbeRound++
 	aggregator.AddReport(api.RouterReport{
-		ASN: 64502, Router: "a", Sequence: 1, Answers: []api.ProbeAnswer{{Key: testProbe.Key, Wave: query.Probe.Wave}},
+		ASN: 64502, Router: "a", Sequence: 1, Answers: []api.ProbeAnswer{{Key: testProbe.Key, ProbeRound: query.Probe.ProbeRound}},
 	}, now)
 	assert.False(t, aggregator.EvaluateGate(testASN, query, now).HasMajorityAnswered(), "one of three networks has answered")
 }

@@ -297,7 +297,7 @@ func (f *Forwarder) setProbes(next knownProbes, awaitedPositions []model.Positio
 		return // A concurrent exchange has delivered a later list.
 	}
 	f.known = next
-	f.setEmergencies(emergencyState{api.NewEmergencyWaves(listPlainProbes(next.probes)), awaitedPositions})
+	f.setEmergencies(emergencyState{api.NewEmergencyProbeRounds(listPlainProbes(next.probes)), awaitedPositions})
 	if len(awaitedPositions) > 0 && f.options.OnAwaitedPosition != nil {
 		f.options.OnAwaitedPosition(awaitedPositions[len(awaitedPositions)-1])
 	}

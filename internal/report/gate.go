@@ -50,14 +50,14 @@ type gateEvaluation struct {
 
 // EvaluateGate returns the evidence for a gate of network asn.
 func (a *Aggregator) EvaluateGate(asn uint32, query api.GateQuery, now time.Time) api.GateEvidence {
-	return a.collectEvidence(requester{asn: asn}, query, maxNamedHoldouts, now)
+	return a.collectEvidence(requester{asn: asn}, query, maxNamedBlockingRouters, now)
 }
 
 // collectEvidence leaves out the disconnected external routers, which are the same for every gate.
 func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, nameLimit int, now time.Time) api.GateEvidence {
 	e := gateEvaluation{snapshot: a.refreshSnapshot(now), caller: caller, query: query, number: unregisteredNumber, nameLimit: nameLimit}
 	e.evidence = api.GateEvidence{
-		HasIslands: true, Quiescent: query.Probe.PreviousWave != 0,
+		HasIslands: true, Quiescent: query.Probe.PreviousProbeRound != 0,
 		IsFederationReporting: query.Router != "" && e.isFederationReporting(),
 	}
 	var covered scope
@@ -69,17 +69,18 @@ func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, name
 	indexes := e.appendIndexes(make([]*routerIndex, 0, 4), covered)
 	if !e.hasKnownSessions() {
 		e.addIndexes(indexes)
-		isPreviousWaveComplete := e.registered == nil || !query.IsPreviousWavePartial
-		e.evidence.Quiescent = e.evidence.Quiescent && e.evidence.HoldoutCount == 0 && isPreviousWaveComplete
+		isPreviousProbeRoundComplete := e.registered == nil || !query.IsPreviousProbeRoundPartial
+		e.evidence.Quiescent = e.evidence.Quiescent && e.evidence.BlockingRouterCount == 0 && isPreviousProbeRoundComplete
 		return e.evidence
 	}
-	e.evidence.AllowsPartialWave = true
+	e.evidence.AllowsPartialProbeRound = true
 	unscoped := e
-	e.awaited = e.registered.waveScope.awaited
+	e.awaited = e.registered.probeRoundScope.awaited
 	e.addIndexes(indexes)
-	e.evidence.Quiescent = e.evidence.HoldoutCount == 0 && e.isLastWave(indexes)
-	if e.evidence.HoldoutCount == 0 && !e.evidence.Quiescent && e.awaited != nil && now.Sub(e.registered.startedAt) < a.getReportSkew() {
-		// A router that misses a wave becomes unverified, which would widen the later ones.
+	e.evidence.Quiescent = e.evidence.BlockingRouterCount == 0 && e.isLastProbeRound(indexes)
+	if e.evidence.BlockingRouterCount == 0 && !e.evidence.Quiescent && e.awaited != nil &&
+		now.Sub(e.registered.startedAt) < a.getReportSkew() {
+		// A router that misses a probe round becomes unverified, which would widen the later ones.
 		unscoped.addIndexes(indexes)
 		unscoped.evidence.Quiescent = false
 		return unscoped.evidence
@@ -122,7 +123,7 @@ func (e *gateEvaluation) appendIndexes(indexes []*routerIndex, covered scope) []
 	if reporterID := covered.signer.computeReporterID(); e.nonReportingIDs[reporterID] && !e.isExempt(reporterID) {
 		e.evidence.NonReportingCount++
 	}
-	isStage := e.query.Probe.Wave == 0 && !e.query.FreshOnly
+	isStage := e.query.Probe.ProbeRound == 0 && !e.query.FreshOnly
 	if signer != nil && signer.role != roleMember && (isStage || !e.hasStopped(signer)) {
 		indexes = append(indexes, e.indexSigner(signer, !awaitsSilent))
 		if signer.isOverdue && !signer.isExempt {
@@ -140,13 +141,13 @@ func (e *gateEvaluation) addDegradedRouters(owner *island, signer *vertex) {
 		if !isInSignerIndex && e.caller.holdsAnyASN(v.report.DegradedASNs) {
 			e.evidence.EnrolledCount++
 			e.evidence.ReportedCount++
-			e.addRouters(&e.evidence.Holdouts, &e.evidence.HoldoutCount, []*vertex{v}, e.describeRouter)
+			e.addRouters(&e.evidence.BlockingRouters, &e.evidence.BlockingRouterCount, []*vertex{v}, e.describeRouter)
 		}
 	}
 }
 
 // addRouters counts routers, and describes those for which named has capacity.
-func (e *gateEvaluation) addRouters(named *[]api.Holdout, count *int, routers []*vertex, describe func(*vertex) api.Holdout) {
+func (e *gateEvaluation) addRouters(named *[]api.BlockingRouter, count *int, routers []*vertex, describe func(*vertex) api.BlockingRouter) {
 	*count += len(routers)
 	for _, v := range routers[:min(len(routers), e.nameLimit-len(*named))] {
 		*named = append(*named, describe(v))
@@ -160,18 +161,18 @@ func (e *gateEvaluation) addIndex(index *routerIndex) {
 	evidence.NetworkCount += index.counts.NetworkCount
 	evidence.ReportedNetworkCount += index.counts.ReportedNetworkCount
 	for _, group := range index.groups {
-		previousCount := evidence.HoldoutCount
-		if e.query.Probe.Wave == 0 {
+		previousCount := evidence.BlockingRouterCount
+		if e.query.Probe.ProbeRound == 0 {
 			e.addViews(group)
 		} else {
 			e.addAnswers(group)
 		}
-		if count := evidence.HoldoutCount - previousCount; count > 0 && group.presence != presenceReporting {
+		if count := evidence.BlockingRouterCount - previousCount; count > 0 && group.presence != presenceReporting {
 			evidence.SilentCount += count
 			evidence.SilentWait = max(evidence.SilentWait, group.lastReportAt.Add(e.cycle.FreshnessLimit()).Sub(e.now))
 		}
 	}
-	if e.query.Probe.Wave != 0 {
+	if e.query.Probe.ProbeRound != 0 {
 		unansweredCount, _ := slices.BinarySearch(index.networkWatermarks, e.number)
 		evidence.AnsweredNetworkCount += len(index.networkWatermarks) - unansweredCount
 		for _, routers := range [][]*vertex{index.stalled[e.query.Probe.Key], index.saturated} {
@@ -193,11 +194,11 @@ func (e *gateEvaluation) isSkipped(key groupKey) bool {
 }
 
 // selectList returns where the evidence has those routers of group that have not passed the gate.
-func (e *gateEvaluation) selectList(group *routerGroup) (named *[]api.Holdout, count *int) {
+func (e *gateEvaluation) selectList(group *routerGroup) (named *[]api.BlockingRouter, count *int) {
 	if e.isSkipped(group.groupKey) {
 		return &e.evidence.Skipped, &e.evidence.SkippedCount
 	}
-	return &e.evidence.Holdouts, &e.evidence.HoldoutCount
+	return &e.evidence.BlockingRouters, &e.evidence.BlockingRouterCount
 }
 
 // addViews does not accept a later epoch, which may have lost the publication.

@@ -63,7 +63,7 @@ func (f *islandFixture) getStageEvidence() api.GateEvidence {
 
 // listAwaited returns the routers that hold the stage gate, joined by spaces.
 func (f *islandFixture) listAwaited() string {
-	return strings.Join(slices.Sorted(slices.Values(listNames(f.getStageEvidence().Holdouts))), " ")
+	return strings.Join(slices.Sorted(slices.Values(listNames(f.getStageEvidence().BlockingRouters))), " ")
 }
 
 func TestSilentRouterIsAwaitedUntilItsSessionsHaveEnded(t *testing.T) {
@@ -82,7 +82,8 @@ func TestSilentRouterIsAwaitedUntilItsSessionsHaveEnded(t *testing.T) {
 	assert.Equal(t, "a", f.listAwaited())
 	assert.Zero(t, f.getStageEvidence().NonReportingCount)
 	query := api.GateQuery{Router: "c", Position: testPosition, Silent: api.SilentAwaited}
-	assert.ElementsMatch(t, []string{"b", "c"}, listNames(f.EvaluateGate(64501, query, f.now).Holdouts), "a signer runs when it switches")
+	assert.ElementsMatch(t, []string{"b", "c"}, listNames(f.EvaluateGate(64501, query, f.now).BlockingRouters),
+		"a signer runs when it switches")
 }
 
 func TestKilledRouterLeavesTheIslandWithItsLastSessionAndStillLinksItsPeers(t *testing.T) {
@@ -129,7 +130,7 @@ func TestRoutersBehindAClosedSessionStayInTheDrain(t *testing.T) {
 		f.sendReport("a", peers...)
 		for range 3 {
 			evidence := f.EvaluateGate(64501, api.GateQuery{Router: "a", Probe: testProbe}, f.now)
-			assert.ElementsMatch(t, []string{"a", "b", "c"}, listNames(evidence.Holdouts))
+			assert.ElementsMatch(t, []string{"a", "b", "c"}, listNames(evidence.BlockingRouters))
 			f.now = f.now.Add(maxReportSkew)
 		}
 	}
@@ -228,17 +229,17 @@ func TestRouterStaysInTheDrainAfterItsIslandHasSplit(t *testing.T) {
 	f.sendReport("a", "b")
 	f.sendReport("b", "a", "c")
 	f.sendReport("c", "b")
-	gate := api.GateQuery{Router: "a", Probe: api.Probe{Key: testProbe.Key, Wave: 1}}
+	gate := api.GateQuery{Router: "a", Probe: api.Probe{Key: testProbe.Key, ProbeRound: 1}}
 	for range 5 {
 		f.SetProbes(64501, []api.GateQuery{gate}, f.now, f.now.Add(testCycle))
-		require.Equal(t, 3, f.EvaluateGate(64501, gate, f.now).HoldoutCount)
+		require.Equal(t, 3, f.EvaluateGate(64501, gate, f.now).BlockingRouterCount)
 		require.Len(t, f.ListProbes(64501, "c", f.now), 1)
 		require.Empty(t, f.ListProbes(64501, "d", f.now))
 		f.now = f.now.Add(testCycle / 5)
 		f.sendReport("a")
 		f.sendReport("b", "c")
 		f.sendReport("c", "b")
-		gate.Probe.PreviousWave, gate.Probe.Wave = gate.Probe.Wave, gate.Probe.Wave+1
+		gate.Probe.PreviousProbeRound, gate.Probe.ProbeRound = gate.Probe.ProbeRound, gate.Probe.ProbeRound+1
 	}
 	assert.Equal(t, "a", f.listAwaited(), "a later gate")
 }
@@ -247,10 +248,10 @@ func TestWatermarkOfAJoinerDoesNotCoverAnEarlierProbe(t *testing.T) {
 	f := newIslandFixture()
 	f.sendReport("a")
 	f.sendReport("b")
-	gates := []api.GateQuery{{Router: "a", Probe: api.Probe{Key: testProbe.Key, Wave: 1}}, {Router: "b", Probe: testProbe}}
+	gates := []api.GateQuery{{Router: "a", Probe: api.Probe{Key: testProbe.Key, ProbeRound: 1}}, {Router: "b", Probe: testProbe}}
 	f.SetProbes(64501, gates, f.now, f.now.Add(testCycle))
 	f.addSummarizedReport(buildSessionReport("b", 100, "a"), answerSummary{through: f.probeVersion}, f.now)
-	assert.Contains(t, listNames(f.EvaluateGate(64501, gates[0], f.now).Holdouts), "b")
+	assert.Contains(t, listNames(f.EvaluateGate(64501, gates[0], f.now).BlockingRouters), "b")
 }
 
 func TestExemptRouterIsSkippedUntilTheExemptionExpires(t *testing.T) {
@@ -267,18 +268,18 @@ func TestExemptRouterIsSkippedUntilTheExemptionExpires(t *testing.T) {
 	assert.Equal(t, "a b c", f.listAwaited())
 }
 
-func TestOnlyTheCachesOfTheIslandReceiveAWave(t *testing.T) {
+func TestOnlyTheCachesOfTheIslandReceiveAProbeRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := startServer(append(enrolRouters("a"), api.EnrolledRouter{ASN: 64502, Name: "other", Reporting: true}))
 		outside := startForwarder(t, connectClient(server, 64502, identity.RoleCache), func(_ *Forwarder, lists []api.ProbeList) {
 			assert.Empty(t, lists)
 		})
 		outside.Submit(api.RouterReport{ASN: 64502, Router: "other"})
-		probe := api.Probe{Key: model.KeyID{ASN: 64501}, Wave: 1}
+		probe := api.Probe{Key: model.KeyID{ASN: 64501}, ProbeRound: 1}
 		inside := startForwarder(t, connectClient(server, 64501, identity.RoleCache), func(forwarder *Forwarder, lists []api.ProbeList) {
 			if len(lists) > 0 {
 				assert.Equal(t, []uint64{api.ComputeReporterID(64501, "a")}, lists[0].ReporterIDs)
-				forwarder.Submit(api.RouterReport{ASN: 64501, Router: "a", Sequence: 1, Answers: []api.ProbeAnswer{{Key: probe.Key, Wave: 1}}})
+				forwarder.Submit(api.RouterReport{ASN: 64501, Router: "a", Sequence: 1, Answers: []api.ProbeAnswer{{Key: probe.Key, ProbeRound: 1}}})
 			}
 		})
 		inside.Submit(api.RouterReport{ASN: 64501, Router: "a"})
@@ -289,12 +290,12 @@ func TestOnlyTheCachesOfTheIslandReceiveAWave(t *testing.T) {
 		request := GateRequest{Epoch: testPosition.Epoch, Gates: []api.GateQuery{{Router: "a", Probe: probe}}, Wait: maxWait}
 		response, err := connectClient(server, 64501, identity.RoleCA).QueryGates(t.Context(), request)
 		require.NoError(t, err)
-		assert.Equal(t, [2]int{1, 0}, [2]int{response.Evidence[0].AnsweredCount, response.Evidence[0].HoldoutCount})
+		assert.Equal(t, [2]int{1, 0}, [2]int{response.Evidence[0].AnsweredCount, response.Evidence[0].BlockingRouterCount})
 		assert.Less(t, time.Since(startTime), 100*time.Millisecond)
 	})
 }
 
-func TestEarlierCAWaitsForTheHoldoutsOfItsIslandOnly(t *testing.T) {
+func TestEarlierCAWaitsForTheBlockingRoutersOfItsIslandOnly(t *testing.T) {
 	server := startServer(enrolRouters("a", "b", "stopped"))
 	reports := []packedReport{
 		packReport(buildSessionReport("a", 1, "b")), packReport(buildSessionReport("b", 1, "a")), packReport(buildSessionReport("stopped", 1)),
@@ -308,7 +309,7 @@ func TestEarlierCAWaitsForTheHoldoutsOfItsIslandOnly(t *testing.T) {
 	assert.Equal(t, []string{"a", "b"}, listNames(response.Evidence[0].Awaited))
 	assert.Equal(t, 2, response.Evidence[0].ProtectedCount)
 	assert.Equal(t, 3, response.Evidence[1].ProtectedCount)
-	assert.Equal(t, 3, response.Evidence[2].HoldoutCount, "not every replica has islands")
+	assert.Equal(t, 3, response.Evidence[2].BlockingRouterCount, "not every replica has islands")
 }
 
 // cutOffRouterD leaves the chain a, b, c, d, of which d has run without reports for two cycles.
@@ -391,7 +392,7 @@ func TestSessionResetDoesNotRemoveADegradedRouterFromTheStageGate(t *testing.T) 
 		assert.Equal(t, expected, f.listAwaited(), "after the peer's report")
 		sendDegradedReport()
 		assert.Equal(t, expected, f.listAwaited(), "after its own report")
-		assert.Equal(t, 1, f.EvaluateGate(64501, api.GateQuery{Router: "a", Probe: testProbe}, f.now).HoldoutCount, "the drain")
+		assert.Equal(t, 1, f.EvaluateGate(64501, api.GateQuery{Router: "a", Probe: testProbe}, f.now).BlockingRouterCount, "the drain")
 		f.now = f.now.Add(f.cycle.SessionLinger() + time.Second)
 		f.sendReport("a")
 		sendDegradedReport()

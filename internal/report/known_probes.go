@@ -26,16 +26,18 @@ type knownProbes struct {
 // islandList holds the probes of one island and those of the federation, sorted by number.
 type islandList struct {
 	probes []addressedProbe
-	// byWaveID holds their indexes, in the order of compareWaveIDs.
-	byWaveID []int32
+	// byProbeRoundID holds their indexes, in the order of compareProbeRoundIDs.
+	byProbeRoundID []int32
 }
 
 func newIslandList(probes []addressedProbe) *islandList {
 	list := &islandList{probes, make([]int32, len(probes))}
 	for index := range probes {
-		list.byWaveID[index] = int32(index)
+		list.byProbeRoundID[index] = int32(index)
 	}
-	slices.SortFunc(list.byWaveID, func(x, y int32) int { return compareWaveIDs(getProbeID(probes[x].Probe), getProbeID(probes[y].Probe)) })
+	slices.SortFunc(list.byProbeRoundID, func(x, y int32) int {
+		return compareProbeRoundIDs(getProbeID(probes[x].Probe), getProbeID(probes[y].Probe))
+	})
 	return list
 }
 

@@ -71,7 +71,7 @@ type modelRouter struct {
 	incarnation, sequence       uint64
 	probes                      []api.Probe
 	// activityCount counts the routes under the old key that it has sent, and those that it has stored since the first probe.
-	// firstCounts holds it at each wave's first answer that was zero or quiescent, and -1 before that.
+	// firstCounts holds it at each probe round's first answer that was zero or quiescent, and -1 before that.
 	activityCount int
 	isPinned      bool
 	firstCounts   map[uint64]int
@@ -243,13 +243,13 @@ func (m *fabricModel) sendUpdate(end *modelEnd, route *modelRoute) {
 
 // answerProbe follows drain.Tracker.
 func (m *fabricModel) answerProbe(router *modelRouter, probe api.Probe) (answer api.ProbeAnswer, isReady bool) {
-	answer = api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: router.countOldRoutes()}
+	answer = api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, RouteCount: router.countOldRoutes()}
 	if !router.isPinned {
 		router.isPinned = true
 		router.activityCount += answer.RouteCount
 	}
-	if _, isKnown := router.firstCounts[probe.Wave]; !isKnown {
-		router.firstCounts[probe.Wave] = -1
+	if _, isKnown := router.firstCounts[probe.ProbeRound]; !isKnown {
+		router.firstCounts[probe.ProbeRound] = -1
 	}
 	lingerStart := m.now.Add(-modelCycle.SessionLinger())
 	hasLostSession, hasUnconsumedOutput, awaitsResigns := router.restartedAt.After(lingerStart), false, false
@@ -259,14 +259,14 @@ func (m *fabricModel) answerProbe(router *modelRouter, probe api.Probe) (answer 
 		hasUnconsumedOutput = hasUnconsumedOutput || end.session != nil && end.unconsumedOldCount > 0
 		hasLostSession = hasLostSession || end.endedAt.After(lingerStart)
 	}
-	if hasUnconsumedOutput || awaitsResigns && probe.PreviousWave == 0 {
+	if hasUnconsumedOutput || awaitsResigns && probe.PreviousProbeRound == 0 {
 		return answer, answer.RouteCount > 0
 	}
 	if awaitsResigns {
 		answer.RouteCount = 1
 	}
-	switch count, isKnown := router.firstCounts[probe.PreviousWave]; {
-	case probe.PreviousWave == 0:
+	switch count, isKnown := router.firstCounts[probe.PreviousProbeRound]; {
+	case probe.PreviousProbeRound == 0:
 	case isKnown && count >= 0:
 		answer.Quiescent = count == router.activityCount
 	case answer.RouteCount > 0:
@@ -274,8 +274,8 @@ func (m *fabricModel) answerProbe(router *modelRouter, probe api.Probe) (answer 
 	default:
 		answer.Quiescent = router.activityCount == 0 && !hasLostSession
 	}
-	if router.firstCounts[probe.Wave] < 0 && isFlushed(answer) {
-		router.firstCounts[probe.Wave] = router.activityCount
+	if router.firstCounts[probe.ProbeRound] < 0 && isFlushed(answer) {
+		router.firstCounts[probe.ProbeRound] = router.activityCount
 	}
 	return answer, true
 }

@@ -71,13 +71,13 @@ func TestRouterThatDiesDelaysAGateOnlyUntilItsSessionsAndRoutesHaveEndedOnModel(
 	})
 }
 
-// Routers keep failing, so that every wave lacks some answers. Those that fail after they have drained must not hold the gate.
+// Routers keep failing, so that every probe round lacks some answers. Those that fail after they have drained must not hold the gate.
 func TestLaterFailuresDoNotHoldADrainOnModel(t *testing.T) {
 	forEachSeed(t, func(m *fabricModel) {
 		if m.random.IntN(10) > 0 { // A schedule has ten times as many routers as the other tests'.
 			return
 		}
-		m.maxUpdateDelay, m.partialWaveInterval, m.failureDelay = modelMessageDelay, 2*time.Second, modelHoldTime
+		m.maxUpdateDelay, m.partialProbeRoundInterval, m.failureDelay = modelMessageDelay, 2*time.Second, modelHoldTime
 		m.createFabric(2, false)
 		for _, link := range m.links {
 			m.connectLink(link)
@@ -120,7 +120,7 @@ func forEachSeed(t *testing.T, run func(*fabricModel)) {
 		m.maxUpdateDelay = m.drawDuration([]time.Duration{time.Second, 20 * time.Second, 300 * time.Second}[m.random.IntN(3)])
 		m.requestDelay = 10*time.Second + m.drawDuration(60*time.Second)
 		m.faultPeriod = m.requestDelay + m.drawDuration(10*time.Second+2*m.maxUpdateDelay)
-		m.partialWaveInterval = m.drawDuration([]time.Duration{time.Second, 10 * time.Second}[m.random.IntN(2)])
+		m.partialProbeRoundInterval = m.drawDuration([]time.Duration{time.Second, 10 * time.Second}[m.random.IntN(2)])
 		run(m)
 		require.Empty(t, m.violation, "seed %d", seed)
 	}
@@ -161,13 +161,13 @@ type fabricModel struct {
 	// foreignPeerRouters is what the leaders have stored.
 	foreignPeerRouters []uint64
 
-	publishedAt, switchedAt                                     time.Time
-	probe                                                       api.Probe
-	isRevoked, hasRouterStopped                                 bool
-	hasLeaderChanged, hasSessionTimedOut, isPreviousWavePartial bool
-	// waveStartedAt and partialWaveInterval decide when the CA starts a wave despite holdouts.
-	waveStartedAt              time.Time
-	partialWaveInterval        time.Duration
+	publishedAt, switchedAt                                           time.Time
+	probe                                                             api.Probe
+	isRevoked, hasRouterStopped                                       bool
+	hasLeaderChanged, hasSessionTimedOut, isPreviousProbeRoundPartial bool
+	// probeRoundStartedAt and partialProbeRoundInterval decide when the CA starts a probe round despite blocking routers.
+	probeRoundStartedAt        time.Time
+	partialProbeRoundInterval  time.Duration
 	completeCount, strictCount int
 	violation                  string
 }
@@ -400,19 +400,20 @@ func (m *fabricModel) queryGate() {
 	query := api.GateQuery{Router: "r0", Position: testPosition, Silent: api.SilentAwaited}
 	phaseStart := m.publishedAt
 	if !m.switchedAt.IsZero() {
-		query, phaseStart = api.GateQuery{Router: "r0", Probe: m.probe, IsPreviousWavePartial: m.isPreviousWavePartial}, m.switchedAt
+		query, phaseStart = api.GateQuery{Router: "r0", Probe: m.probe, IsPreviousProbeRoundPartial: m.isPreviousProbeRoundPartial}, m.switchedAt
 	}
-	query.NeedsKnownExtent = (m.switchedAt.IsZero() || m.probe.PreviousWave != 0) && m.now.Sub(phaseStart) < modelCycle.FreshnessLimit()
+	query.NeedsKnownExtent = (m.switchedAt.IsZero() || m.probe.PreviousProbeRound != 0) && m.now.Sub(phaseStart) < modelCycle.FreshnessLimit()
 	m.leader.SetProbes(testASN, []api.GateQuery{query}, m.now, m.now.Add(time.Hour))
 	evidence := m.leader.EvaluateGate(testASN, query, m.now)
 	m.publishProbes()
-	isPartialWaveDue := evidence.AllowsPartialWave && m.now.Sub(m.waveStartedAt) > m.partialWaveInterval+m.waveStartedAt.Sub(m.switchedAt)/2
+	isPartialProbeRoundDue := evidence.AllowsPartialProbeRound &&
+		m.now.Sub(m.probeRoundStartedAt) > m.partialProbeRoundInterval+m.probeRoundStartedAt.Sub(m.switchedAt)/2
 	switch {
-	case !evidence.IsOpen(query) && !isPartialWaveDue:
+	case !evidence.IsOpen(query) && !isPartialProbeRoundDue:
 	case m.switchedAt.IsZero():
 		m.checkSwitch()
-		m.switchedAt, m.origin, m.probe = m.now, &modelRoute{}, api.Probe{Key: testProbe.Key, Wave: 1}
-		m.waveStartedAt = m.now
+		m.switchedAt, m.origin, m.probe = m.now, &modelRoute{}, api.Probe{Key: testProbe.Key, ProbeRound: 1}
+		m.probeRoundStartedAt = m.now
 		m.markIsland()
 		m.advertiseRoute(m.routers[0])
 	case evidence.Quiescent:
@@ -423,8 +424,8 @@ func (m *fabricModel) queryGate() {
 			m.check(m.now.Sub(m.switchedAt) >= modelCycle.FreshnessLimit(), "an unconfirmed drain ended before the fixed wait")
 		}
 	default:
-		m.probe.PreviousWave, m.probe.Wave = m.probe.Wave, m.probe.Wave+1
-		m.waveStartedAt, m.isPreviousWavePartial = m.now, evidence.IsPartial()
+		m.probe.PreviousProbeRound, m.probe.ProbeRound = m.probe.ProbeRound, m.probe.ProbeRound+1
+		m.probeRoundStartedAt, m.isPreviousProbeRoundPartial = m.now, evidence.IsPartial()
 	}
 	m.schedule(m.drawDuration(2*modelMessageDelay+m.now.Sub(phaseStart)/50), m.queryGate)
 }

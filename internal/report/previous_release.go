@@ -26,7 +26,7 @@ func packFederationProbes(probes []addressedProbe) (packed federationProbes) {
 			continue
 		}
 		count++
-		plain := api.Probe{Key: probe.Key, Wave: probe.Wave, PreviousWave: probe.PreviousWave, Emergency: probe.Emergency}
+		plain := api.Probe{Key: probe.Key, ProbeRound: probe.ProbeRound, PreviousProbeRound: probe.PreviousProbeRound, Emergency: probe.Emergency}
 		if probe.CountOnly {
 			packed.PackedCountProbes = appendProbe(packed.PackedCountProbes, plain)
 			continue
@@ -67,12 +67,12 @@ func convertPreviousReleaseGates(gates []api.GateQuery, areIslandsDisabled bool)
 	}
 }
 
-// completeForPreviousRelease makes the CA wait for the holdouts of a stage gate, and for no other router.
+// completeForPreviousRelease makes the CA wait for the blocking routers of a stage gate, and for no other router.
 func completeForPreviousRelease(evidence *api.GateEvidence, query api.GateQuery) {
 	if query.Router == "" || query.Signer != "" {
 		evidence.DetailedCount, evidence.ProtectedCount = evidence.EnrolledCount, evidence.EnrolledCount
 	}
 	if query.Signer != "" {
-		evidence.Awaited, evidence.AwaitedCount = evidence.Holdouts, evidence.HoldoutCount
+		evidence.Awaited, evidence.AwaitedCount = evidence.BlockingRouters, evidence.BlockingRouterCount
 	}
 }

@@ -18,7 +18,7 @@ import (
 
 // This file holds the leader's side of the distribution of probes. Each cache receives those of its routers' islands.
 
-// maxHistoryChangeCount covers two waves of every probe.
+// maxHistoryChangeCount covers two probe rounds of every probe.
 const maxHistoryChangeCount = 4 * MaxProbeCount
 
 // publicationIntervalPerProbe keeps the share of a core that new versions take near a twentieth, since each lists every probe.
@@ -188,12 +188,12 @@ func (s *Server) refreshProbes(now time.Time) {
 	history.nextVersionAt = now.Add(limitInterval(time.Duration(len(history.probes)) * publicationIntervalPerProbe))
 	changedIDs := history.addVersion(aggregator.probeVersion, aggregator.listAddressedProbes())
 	history.drainProbeCount = aggregator.probeCount
-	next := emergencyState{waves: api.EmergencyWaves{}, purgePositions: aggregator.listAwaitedPositions()}
+	next := emergencyState{rounds: api.EmergencyProbeRounds{}, purgePositions: aggregator.listAwaitedPositions()}
 	if next.hasAdditionsTo(emergencyState{purgePositions: history.awaitedPositions}) {
 		history.awaitedNumber, changedIDs[federationID] = history.version.Number, true
 	}
 	history.awaitedPositions = next.purgePositions
-	next.waves = api.NewEmergencyWaves(listPlainProbes(history.probes))
+	next.rounds = api.NewEmergencyProbeRounds(listPlainProbes(history.probes))
 	s.emergencies.updateState(next, history.version)
 	s.releasePollers(func(poller *probePoller) bool {
 		if poller.assigned == nil || aggregator.getAssignment(poller.caller).digest != poller.assigned.digest {

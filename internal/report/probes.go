@@ -41,13 +41,13 @@ type registeredProbe struct {
 	islandIDs            []uint64
 	startedAt, expiresAt time.Time
 	// snapshotNumber is that of the snapshot at startedAt.
-	snapshotNumber uint64
-	waveScope      waveScope
+	snapshotNumber  uint64
+	probeRoundScope probeRoundScope
 }
 
 // probeRegistry holds the active probes.
 type probeRegistry struct {
-	// drainProbes holds those of each network by wave.
+	// drainProbes holds those of each network by probe round.
 	drainProbes map[uint32]map[uint64]*registeredProbe
 	// probeCount counts the drain probes.
 	probeCount  int
@@ -79,7 +79,7 @@ func (r *probeRegistry) forEachProbe(visit func(*registeredProbe)) {
 
 // findProbe returns the registration of query's probe, or nil.
 func (r *probeRegistry) findProbe(asn uint32, query api.GateQuery) *registeredProbe {
-	registered := r.drainProbes[asn][query.Probe.Wave]
+	registered := r.drainProbes[asn][query.Probe.ProbeRound]
 	if registered == nil || registered.Key != query.Probe.Key || registered.scope.signer.name != query.Router {
 		return nil
 	}
@@ -103,13 +103,13 @@ func (a *Aggregator) registerProbe(probe api.Probe, covered scope, now time.Time
 	}
 }
 
-// SetProbes replaces the probes of one network with those of gates, in order of priority, until expiresAt. A key's next wave covers
+// SetProbes replaces the probes of one network with those of gates, in order of priority, until expiresAt. A key's next probe round covers
 // the routers of its previous one. Probes beyond the limits are left out, so their gates stay closed until a later call finds capacity.
 func (a *Aggregator) SetProbes(asn uint32, gates []api.GateQuery, now, expiresAt time.Time) {
 	previous, next := a.drainProbes[asn], map[uint64]*registeredProbe{}
 	capacity := min(maxProbesPerNetwork, MaxProbeCount-a.probeCount+len(previous))
 	for _, gate := range gates {
-		if gate.Probe.Wave == 0 || next[gate.Probe.Wave] != nil || len(next) == capacity {
+		if gate.Probe.ProbeRound == 0 || next[gate.Probe.ProbeRound] != nil || len(next) == capacity {
 			continue
 		}
 		a.refreshSnapshot(now)
@@ -117,10 +117,10 @@ func (a *Aggregator) SetProbes(asn uint32, gates []api.GateQuery, now, expiresAt
 		probe.KeepsSignatures, probe.CountOnly = !gate.AllowsFallback, false
 		registered := a.findProbe(asn, gate)
 		if registered == nil || registered.Probe != probe {
-			registered = a.registerWave(previous, probe, routerID{asn, gate.Router}, now)
+			registered = a.registerProbeRound(previous, probe, routerID{asn, gate.Router}, now)
 		}
 		registered.expiresAt, a.nextExpiryAt = expiresAt, clock.SelectEarlier(a.nextExpiryAt, expiresAt)
-		next[probe.Wave] = registered
+		next[probe.ProbeRound] = registered
 	}
 	if !maps.Equal(previous, next) {
 		a.probeVersion++
@@ -132,18 +132,20 @@ func (a *Aggregator) SetProbes(asn uint32, gates []api.GateQuery, now, expiresAt
 	}
 }
 
-// registerWave continues the same wave with other flags, or the previous one, if it is among the network's probes.
-func (a *Aggregator) registerWave(probes map[uint64]*registeredProbe, probe api.Probe, signer routerID, now time.Time) *registeredProbe {
-	for _, wave := range []uint64{probe.Wave, probe.PreviousWave} {
-		earlier := probes[wave]
+// registerProbeRound continues the same probe round with other flags, or the previous one, if it is among the network's probes.
+func (a *Aggregator) registerProbeRound(
+	probes map[uint64]*registeredProbe, probe api.Probe, signer routerID, now time.Time,
+) *registeredProbe {
+	for _, round := range []uint64{probe.ProbeRound, probe.PreviousProbeRound} {
+		earlier := probes[round]
 		if earlier == nil || earlier.Key != probe.Key || earlier.scope.signer != signer {
 			continue
 		}
 		registered := a.registerProbe(probe, earlier.scope, now)
-		if wave == probe.Wave {
-			registered.waveScope, registered.snapshotNumber = earlier.waveScope, earlier.snapshotNumber
+		if round == probe.ProbeRound {
+			registered.probeRoundScope, registered.snapshotNumber = earlier.probeRoundScope, earlier.snapshotNumber
 		} else {
-			registered.waveScope = a.snapshot.deriveWaveScope(earlier)
+			registered.probeRoundScope = a.snapshot.deriveProbeRoundScope(earlier)
 		}
 		return registered
 	}
@@ -163,7 +165,7 @@ func (a *Aggregator) readdressProbes(current *snapshot) {
 				}
 				hasGrown = true
 				for _, v := range vertices {
-					registered.waveScope.addJoiner(v)
+					registered.probeRoundScope.addJoiner(v)
 				}
 			}
 		}

@@ -24,7 +24,7 @@ const (
 var (
 	testStart      = time.Unix(1_800_000_000, 0)
 	testPosition   = model.Position{Epoch: 2, Serial: 10}
-	testProbe      = api.Probe{Key: model.KeyID{ASN: testASN, SKI: model.SKI{1}}, Wave: 8, PreviousWave: 7, Emergency: true}
+	testProbe      = api.Probe{Key: model.KeyID{ASN: testASN, SKI: model.SKI{1}}, ProbeRound: 8, PreviousProbeRound: 7, Emergency: true}
 	testRouterList = []api.EnrolledRouter{{ASN: 64501, Name: "r1", Reporting: true}, {ASN: 64501, Name: "standard"}}
 )
 
@@ -32,9 +32,9 @@ func TestGateVerdicts(t *testing.T) {
 	stage := api.GateQuery{Position: testPosition}
 	purge := api.GateQuery{Position: testPosition, FreshOnly: true}
 	drain := api.GateQuery{Probe: testProbe}
-	buildAnswer := func(asn uint32, wave uint64, routeCount int, quiescent bool) api.RouterReport {
-		return api.RouterReport{Answers: []api.ProbeAnswer{{Wave: 9},
-			{Key: model.KeyID{ASN: asn}, Wave: wave, RouteCount: routeCount, Quiescent: quiescent}}}
+	buildAnswer := func(asn uint32, round uint64, routeCount int, quiescent bool) api.RouterReport {
+		return api.RouterReport{Answers: []api.ProbeAnswer{{ProbeRound: 9},
+			{Key: model.KeyID{ASN: asn}, ProbeRound: round, RouteCount: routeCount, Quiescent: quiescent}}}
 	}
 	for name, test := range map[string]struct {
 		query           api.GateQuery
@@ -58,7 +58,8 @@ func TestGateVerdicts(t *testing.T) {
 		test.report.ASN, test.report.Router = 64501, "r1"
 		aggregator.AddReport(test.report, testStart)
 		actual := aggregator.EvaluateGate(testASN, test.query, testStart)
-		if (actual.HoldoutCount == 0) != test.open || len(actual.Holdouts) != actual.HoldoutCount || actual.Quiescent != test.quiescent ||
+		if (actual.BlockingRouterCount == 0) != test.open || len(actual.BlockingRouters) != actual.BlockingRouterCount ||
+			actual.Quiescent != test.quiescent ||
 			actual.NonReportingCount != 1 {
 			t.Errorf("%s: evidence is %+v, expected open=%t and quiescent=%t", name, actual, test.open, test.quiescent)
 		}
@@ -87,7 +88,7 @@ func joinProbeLists(lists []api.ProbeList) (probes []api.Probe) {
 
 func buildDrainGates(count int) (gates []api.GateQuery) {
 	for index := range uint64(count) {
-		gates = append(gates, api.GateQuery{Probe: api.Probe{Key: testProbe.Key, Wave: 1 + index}})
+		gates = append(gates, api.GateQuery{Probe: api.Probe{Key: testProbe.Key, ProbeRound: 1 + index}})
 	}
 	return gates
 }
@@ -139,20 +140,20 @@ func startServer(routerList []api.EnrolledRouter) *Server {
 // waitForOpenGate long-polls as a CA does and returns the elapsed time.
 func waitForOpenGate(t *testing.T, server *Server, gate api.GateQuery) time.Duration {
 	start := time.Now()
-	request := GateRequest{Incarnation: gate.Probe.Wave, Epoch: testPosition.Epoch, Gates: []api.GateQuery{gate}, Wait: maxWait}
+	request := GateRequest{Incarnation: gate.Probe.ProbeRound, Epoch: testPosition.Epoch, Gates: []api.GateQuery{gate}, Wait: maxWait}
 	for {
 		request.Sequence++
 		response, err := connectClient(server, testASN, identity.RoleCA).QueryGates(t.Context(), request)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if response.Evidence[0].HoldoutCount == 0 {
+		if response.Evidence[0].BlockingRouterCount == 0 {
 			return time.Since(start)
 		}
 	}
 }
 
-func TestWaveAndLeaderChangeLatency(t *testing.T) {
+func TestProbeRoundAndLeaderChangeLatency(t *testing.T) {
 	for push, limit := range map[bool]time.Duration{true: 100 * time.Millisecond, false: testCycle/10 + time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			server := startServer(testRouterList)
@@ -164,7 +165,7 @@ func TestWaveAndLeaderChangeLatency(t *testing.T) {
 					probes := joinProbeLists(lists)
 					for _, probe := range probes {
 						sequence++
-						answers := []api.ProbeAnswer{{Key: probe.Key, Wave: probe.Wave}}
+						answers := []api.ProbeAnswer{{Key: probe.Key, ProbeRound: probe.ProbeRound}}
 						forwarder.Submit(api.RouterReport{ASN: 64501, Router: "r1", Sequence: sequence, Position: testPosition,
 							Answers: answers})
 					}

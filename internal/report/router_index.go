@@ -66,7 +66,7 @@ type answerIndex struct {
 	byWatermark []*vertex
 	totals      []outputTotals
 	// listed holds the answers that the reports list.
-	listed map[waveID][]listedAnswer
+	listed map[probeRoundID][]listedAnswer
 }
 
 type outputTotals struct {
@@ -148,7 +148,7 @@ func (x *routerIndex) addStalledPeers(v *vertex) {
 		return
 	}
 	for _, stalled := range stalledPeers {
-		if listed := x.stalled[stalled.Key]; len(listed) == 0 || listed[len(listed)-1] != v { // A key can have several waves.
+		if listed := x.stalled[stalled.Key]; len(listed) == 0 || listed[len(listed)-1] != v { // A key can have several probe rounds.
 			x.stalled[stalled.Key] = append(listed, v)
 		}
 	}
@@ -176,7 +176,7 @@ func (g *routerGroup) indexAnswers() *answerIndex {
 		return g.answers
 	}
 	index := &answerIndex{
-		byWatermark: slices.Clone(g.byPosition), totals: make([]outputTotals, 1, 1+len(g.byPosition)), listed: map[waveID][]listedAnswer{},
+		byWatermark: slices.Clone(g.byPosition), totals: make([]outputTotals, 1, 1+len(g.byPosition)), listed: map[probeRoundID][]listedAnswer{},
 	}
 	slices.SortStableFunc(index.byWatermark, func(x, y *vertex) int { return cmp.Compare(x.summary.through, y.summary.through) })
 	for count, v := range index.byWatermark {

@@ -42,9 +42,9 @@ func TestSummaryIsBoundedAndNeverChangesAnAnswer(t *testing.T) {
 		var answers []api.ProbeAnswer
 		exceptionShare, exceptionCount := random.Float64()*random.Float64(), 0
 		for index := range random.Uint64N(10 * maxExceptionCount) {
-			probe := api.Probe{Key: testProbe.Key, Wave: random.Uint64(), PreviousWave: 1, Emergency: random.IntN(50) == 0}
+			probe := api.Probe{Key: testProbe.Key, ProbeRound: random.Uint64(), PreviousProbeRound: 1, Emergency: random.IntN(50) == 0}
 			probes = append(probes, addressedProbe{Probe: probe, number: 1 + 2*index})
-			answer := api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, Quiescent: true}
+			answer := api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, Quiescent: true}
 			if random.Float64() < exceptionShare {
 				exceptionCount++
 				answer.RouteCount, answer.Quiescent = random.IntN(3)-1, false
@@ -71,12 +71,12 @@ func TestSummaryIsBoundedAndNeverChangesAnAnswer(t *testing.T) {
 	}
 }
 
-func TestSummaryOfARestartedRouterLetsManyGatesStartTheirNextWave(t *testing.T) {
+func TestSummaryOfARestartedRouterLetsManyGatesStartTheirNextProbeRound(t *testing.T) {
 	var probes []addressedProbe
 	var answers []api.ProbeAnswer
 	for number := uint64(1); number <= MaxProbeCount; number++ {
-		probes = append(probes, addressedProbe{Probe: api.Probe{Key: testProbe.Key, Wave: number, PreviousWave: 1}, number: number})
-		answers = append(answers, api.ProbeAnswer{Key: testProbe.Key, Wave: number})
+		probes = append(probes, addressedProbe{Probe: api.Probe{Key: testProbe.Key, ProbeRound: number, PreviousProbeRound: 1}, number: number})
+		answers = append(answers, api.ProbeAnswer{Key: testProbe.Key, ProbeRound: number})
 	}
 	through, listed := newIslandList(probes).summarizeAnswers(answers)
 	require.GreaterOrEqual(t, through, uint64(1024))
@@ -94,7 +94,7 @@ func TestEveryVersionOfTheProbesDecodes(t *testing.T) {
 		var probes, expected []addressedProbe
 		for index := range uint64(12) {
 			if random.IntN(2) == 0 {
-				probes = append(probes, addressedProbe{api.Probe{Wave: index}, index, 2 + random.Uint64N(2)})
+				probes = append(probes, addressedProbe{api.Probe{ProbeRound: index}, index, 2 + random.Uint64N(2)})
 			}
 		}
 		history.addVersion(number, probes)
@@ -148,7 +148,7 @@ func TestSummarizedReportsAreRepeatedInFullToALeaderThatIgnoresThem(t *testing.T
 		transport := releaseTransport{serverTransport{server, identity.Identity{ASN: 64501, Role: identity.RoleCache}}, isOld.Load}
 		forwarder := startForwarder(t, NewClient(&http.Client{Transport: transport}, []string{"replica"}, testCycle), nil)
 		time.AfterFunc(time.Second, func() {
-			answers := []api.ProbeAnswer{{Key: testProbe.Key, Wave: testProbe.Wave, Quiescent: true}}
+			answers := []api.ProbeAnswer{{Key: testProbe.Key, ProbeRound: testProbe.ProbeRound, Quiescent: true}}
 			forwarder.Submit(api.RouterReport{ASN: 64501, Router: "r1", Answers: answers})
 		})
 		for _, isLeaderOld := range []bool{false, true, false} {
@@ -185,9 +185,9 @@ func TestOneReportEndsTheLongPollsOfManyNetworks(t *testing.T) {
 	})
 }
 
-// BenchmarkWave measures the leader's work for one of four waves a second of every key:
+// BenchmarkProbeRound measures the leader's work for one of four probe rounds a second of every key:
 // a report from each router, and the evidence of each gate.
-func BenchmarkWave(b *testing.B) {
+func BenchmarkProbeRound(b *testing.B) {
 	for _, size := range []struct{ routerCount, keyCount int }{{600, 1}, {600, 360}, {6000, 1}, {6000, 3600}} {
 		b.Run(fmt.Sprintf("routers=%d/keys=%d", size.routerCount, size.keyCount), func(b *testing.B) {
 			var routerList []api.EnrolledRouter
@@ -202,20 +202,20 @@ func BenchmarkWave(b *testing.B) {
 			}
 			aggregator, now := NewAggregator(testCycle), testStart
 			aggregator.SetRouterList(routerList, now)
-			var wave uint64
+			var round uint64
 			sendReports := func() {
 				for index, router := range routerList {
-					report := api.RouterReport{ASN: router.ASN, Router: "r", Sequence: wave, Fresh: true, Details: &details[index]}
+					report := api.RouterReport{ASN: router.ASN, Router: "r", Sequence: round, Fresh: true, Details: &details[index]}
 					aggregator.addSummarizedReport(report, answerSummary{through: aggregator.probeVersion}, now)
 				}
 				now = now.Add(time.Second / 4)
 			}
 			sendReports()
 			for b.Loop() {
-				wave++
+				round++
 				gates := make([]api.GateQuery, size.keyCount)
 				for index := range gates {
-					gates[index] = api.GateQuery{Router: "r", Probe: api.Probe{Key: model.KeyID{ASN: uint32(1 + index)}, Wave: wave}}
+					gates[index] = api.GateQuery{Router: "r", Probe: api.Probe{Key: model.KeyID{ASN: uint32(1 + index)}, ProbeRound: round}}
 					aggregator.SetProbes(uint32(1+index), gates[index:index+1], now, now)
 				}
 				sendReports()

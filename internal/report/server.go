@@ -365,12 +365,12 @@ func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateReques
 // buildGateResponse removes waiter. It releases the mutex after every maxLockedGateCount gates.
 func (s *Server) buildGateResponse(ctx context.Context, waiter *gateWaiter) (response GateResponse, err error) {
 	caller, request := waiter.requester, waiter.request
-	var disconnected []api.Holdout
+	var disconnected []api.BlockingRouter
 	var remaining []api.GateQuery
 	addEvidence := func(now time.Time) {
 		count := min(len(remaining), maxLockedGateCount)
 		for _, gate := range remaining[:count] {
-			evidence := s.aggregator.collectEvidence(caller, gate, maxNamedHoldouts, now)
+			evidence := s.aggregator.collectEvidence(caller, gate, maxNamedBlockingRouters, now)
 			addDisconnected(&evidence, disconnected)
 			completeForPreviousRelease(&evidence, gate)
 			response.Evidence = append(response.Evidence, evidence)

@@ -28,17 +28,17 @@ const (
 type SurveyRequest struct {
 	// Router is that of api.GateQuery.
 	Router string `json:"router,omitempty"`
-	// Wave is random. The probes of Keys take it and its successors.
-	Wave     uint64         `json:"wave"`
-	Keys     []model.KeyID  `json:"keys"`
-	Position model.Position `json:"position"`
+	// ProbeRound is random. The probes of Keys take it and its successors.
+	ProbeRound uint64         `json:"wave"`
+	Keys       []model.KeyID  `json:"keys"`
+	Position   model.Position `json:"position"`
 	// SilenceTimeout is for a leader of release 0.3.
 	SilenceTimeout time.Duration `json:"silence_timeout_ns"`
 }
 
 func (r *SurveyRequest) listProbes() (probes []api.Probe) {
 	for index, key := range r.Keys {
-		probes = append(probes, api.Probe{Key: key, Wave: r.Wave + uint64(index), CountOnly: true})
+		probes = append(probes, api.Probe{Key: key, ProbeRound: r.ProbeRound + uint64(index), CountOnly: true})
 	}
 	return probes
 }
@@ -94,13 +94,13 @@ func (a *Aggregator) collectSurvey(caller requester, request *SurveyRequest, now
 	if request.Router != "" {
 		query.Silent = api.SilentAwaited
 	}
-	survey := api.Survey{Evidence: a.collectEvidence(caller, query, maxNamedHoldouts, now)}
+	survey := api.Survey{Evidence: a.collectEvidence(caller, query, maxNamedBlockingRouters, now)}
 	addDisconnected(&survey.Evidence, a.listAllDisconnected(now))
 	completeForPreviousRelease(&survey.Evidence, query)
 	purge := api.GateQuery{Position: model.Position{Epoch: math.MaxInt64}, FreshOnly: true}
 	survey.PurgeWait = a.collectEvidence(caller, purge, 0, now).SilentWait
 
-	e := gateEvaluation{snapshot: a.snapshot, caller: caller, query: query, nameLimit: maxNamedHoldouts}
+	e := gateEvaluation{snapshot: a.snapshot, caller: caller, query: query, nameLimit: maxNamedBlockingRouters}
 	survey.IsPending = e.isWarmingUp
 	meanRate := a.computeMeanRate()
 	survey.IsRateMeasured = meanRate > 0
@@ -129,8 +129,8 @@ func (e *gateEvaluation) surveyRouter(survey *api.Survey, v *vertex, probes []ap
 	if !hasAnswered && !isSilent {
 		survey.IsPending = survey.IsPending || e.now.Sub(e.countProbes[probes[0]].startedAt) < e.computeAnswerTimeout(v.record)
 		isSilent = true
-		describe = func(v *vertex) api.Holdout {
-			return newHoldout(v.record.id, api.CauseSilent, "has not answered: it is down or paused, or it or its caches are cut off")
+		describe = func(v *vertex) api.BlockingRouter {
+			return newBlockingRouter(v.record.id, api.CauseSilent, "has not answered: it is down or paused, or it or its caches are cut off")
 		}
 	}
 	if isSilent || !v.report.Fresh {
@@ -147,8 +147,8 @@ func (e *gateEvaluation) surveyRouter(survey *api.Survey, v *vertex, probes []ap
 		return
 	}
 	if isStalled {
-		e.addRouters(&survey.Stalled, &survey.StalledCount, []*vertex{v}, func(v *vertex) api.Holdout {
-			return newHoldout(v.record.id, api.CauseSlowSession, "has a peer that does not consume its output")
+		e.addRouters(&survey.Stalled, &survey.StalledCount, []*vertex{v}, func(v *vertex) api.BlockingRouter {
+			return newBlockingRouter(v.record.id, api.CauseSlowSession, "has a peer that does not consume its output")
 		})
 	}
 	if routeCount > 0 {

@@ -138,12 +138,12 @@ type GateRequest struct {
 type GateResponse struct {
 	Epoch    uint64             `json:"epoch"`
 	Evidence []api.GateEvidence `json:"evidence,omitempty"`
-	// Clock has the leader's time, to which the deadlines of holdouts refer.
+	// Clock has the leader's time, to which the deadlines of blocking routers refer.
 	Clock struct {
 		MeasuredAt time.Time `json:"measured_at"`
 	} `json:"silence,omitzero"`
 	// Disconnected names those of the request's ExternalRouters that have no RTR session.
-	Disconnected []api.Holdout `json:"disconnected,omitempty"`
+	Disconnected []api.BlockingRouter `json:"disconnected,omitempty"`
 	// ProbeCount counts the drain probes of the federation.
 	ProbeCount int `json:"probe_count,omitempty"`
 }
@@ -162,14 +162,14 @@ func (r *GateRequest) validateGates(caller requester) error {
 		if length := max(len(gate.Router), len(gate.Signer)); length > maxRouterNameLength {
 			return fmt.Errorf("a gate's router name has %d bytes; the limit is %d", length, maxRouterNameLength)
 		}
-		if gate.Probe.Wave != 0 && !caller.holdsASN(gate.Probe.Key.ASN) {
+		if gate.Probe.ProbeRound != 0 && !caller.holdsASN(gate.Probe.Key.ASN) {
 			return fmt.Errorf("AS%d may not probe a key of AS%d", caller.asn, gate.Probe.Key.ASN)
 		}
 	}
 	return nil
 }
 
-// packReport leaves out the SKIs of answers: (ASN, wave) identifies a probe.
+// packReport leaves out the SKIs of answers: (ASN, probe round) identifies a probe.
 func packReport(report api.RouterReport) packedReport {
 	packed := packedReport{RouterReport: report}
 	packed.Answers = nil
@@ -181,7 +181,7 @@ func packReport(report api.RouterReport) packedReport {
 		if answer.Quiescent {
 			value |= quiescentBit
 		}
-		*list = binary.BigEndian.AppendUint64(*list, answer.Wave)
+		*list = binary.BigEndian.AppendUint64(*list, answer.ProbeRound)
 		*list = binary.BigEndian.AppendUint32(*list, answer.Key.ASN)
 		*list = binary.BigEndian.AppendUint32(*list, value)
 	}
@@ -203,7 +203,7 @@ func unpackReport(packed packedReport) (api.RouterReport, error) {
 	answers, err := unpackRecords("packed_answers", packed.PackedAnswers, packedAnswerSize, unpackAnswer)
 	unanswered, unansweredErr := unpackRecords("packed_unanswered", packed.PackedUnanswered, packedAnswerSize, unpackAnswer)
 	for _, answer := range unanswered {
-		answers = append(answers, api.ProbeAnswer{Key: answer.Key, Wave: answer.Wave, RouteCount: unansweredRouteCount})
+		answers = append(answers, api.ProbeAnswer{Key: answer.Key, ProbeRound: answer.ProbeRound, RouteCount: unansweredRouteCount})
 	}
 	report.Answers = answers
 	return report, cmp.Or(err, unansweredErr, checkReportSize(report))
@@ -212,7 +212,7 @@ func unpackReport(packed packedReport) (api.RouterReport, error) {
 func unpackAnswer(record []byte) (api.ProbeAnswer, bool) {
 	value := binary.BigEndian.Uint32(record[12:])
 	return api.ProbeAnswer{
-		Wave:       binary.BigEndian.Uint64(record),
+		ProbeRound: binary.BigEndian.Uint64(record),
 		Key:        model.KeyID{ASN: binary.BigEndian.Uint32(record[8:])},
 		RouteCount: int(value &^ quiescentBit),
 		Quiescent:  value&quiescentBit != 0,
@@ -248,8 +248,8 @@ func countPeers(details *api.RouterDetails) int {
 }
 
 func appendProbe(packed []byte, probe api.Probe) []byte {
-	packed = binary.BigEndian.AppendUint64(packed, probe.Wave)
-	packed = binary.BigEndian.AppendUint64(packed, probe.PreviousWave)
+	packed = binary.BigEndian.AppendUint64(packed, probe.ProbeRound)
+	packed = binary.BigEndian.AppendUint64(packed, probe.PreviousProbeRound)
 	packed = binary.BigEndian.AppendUint32(packed, probe.Key.ASN)
 	var flags byte
 	for index, isSet := range [...]bool{probe.Emergency, probe.CountOnly, probe.KeepsSignatures} {
@@ -263,10 +263,10 @@ func appendProbe(packed []byte, probe api.Probe) []byte {
 func unpackProbe(record []byte) (probe api.Probe, isValid bool) {
 	flags := record[packedProbeSize-1]
 	return api.Probe{
-		Wave:         binary.BigEndian.Uint64(record),
-		PreviousWave: binary.BigEndian.Uint64(record[8:]),
-		Key:          model.KeyID{ASN: binary.BigEndian.Uint32(record[16:]), SKI: model.SKI(record[20:])},
-		Emergency:    flags&emergencyBit != 0, CountOnly: flags&countOnlyBit != 0, KeepsSignatures: flags&keepsSignaturesBit != 0,
+		ProbeRound:         binary.BigEndian.Uint64(record),
+		PreviousProbeRound: binary.BigEndian.Uint64(record[8:]),
+		Key:                model.KeyID{ASN: binary.BigEndian.Uint32(record[16:]), SKI: model.SKI(record[20:])},
+		Emergency:          flags&emergencyBit != 0, CountOnly: flags&countOnlyBit != 0, KeepsSignatures: flags&keepsSignaturesBit != 0,
 	}, flags < probeBitLimit
 }
 

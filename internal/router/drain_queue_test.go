@@ -39,11 +39,11 @@ func checkDrainWaitsForQueuedResigns(t *testing.T, otherProbes []api.Probe) {
 		}
 		return api.ProbeAnswer{}
 	}
-	h.cache.SetProbes(append([]api.Probe{{Key: id, Wave: 1, Emergency: otherProbes != nil}, {Key: h.originKey.getID(), Wave: 2}},
+	h.cache.SetProbes(append([]api.Probe{{Key: id, ProbeRound: 1, Emergency: otherProbes != nil}, {Key: h.originKey.getID(), ProbeRound: 2}},
 		otherProbes...))
-	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1, RouteCount: routeCount}, getAnswer)
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, ProbeRound: 1, RouteCount: routeCount}, getAnswer)
 	upstream.announceRoutes(0, routeCount, h.originKey, newKey)
-	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, getAnswer)
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, ProbeRound: 1}, getAnswer)
 	assert.Equal(t, 2*routeCount, readField(signed, &signed.updateCount))
 }
 
@@ -58,15 +58,15 @@ func TestDrainOfOwnKeyCountsQueuedResigns(t *testing.T) {
 
 	// The emergency of an unrelated network keeps the re-signs in the queue.
 	id := h.key.getID()
-	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}, {Key: model.KeyID{ASN: legacyASN}, Wave: 2, Emergency: true}})
-	signingAnswer := api.ProbeAnswer{Key: id, Wave: 1, RouteCount: 1}
+	h.cache.SetProbes([]api.Probe{{Key: id, ProbeRound: 1}, {Key: model.KeyID{ASN: legacyASN}, ProbeRound: 2, Emergency: true}})
+	signingAnswer := api.ProbeAnswer{Key: id, ProbeRound: 1, RouteCount: 1}
 	waitForValue(t, "answer", signingAnswer, h.getAnswer)
 	h.deliverKey(newKey)
 	waitForValue(t, "answer has changed", true, func() bool { return h.getAnswer() != signingAnswer })
-	assert.Equal(t, api.ProbeAnswer{Key: id, Wave: 1, RouteCount: routeCount}, h.getAnswer())
+	assert.Equal(t, api.ProbeAnswer{Key: id, ProbeRound: 1, RouteCount: routeCount}, h.getAnswer())
 
-	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}})
-	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, h.getAnswer)
+	h.cache.SetProbes([]api.Probe{{Key: id, ProbeRound: 1}})
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, ProbeRound: 1}, h.getAnswer)
 	assert.Equal(t, newKey.ski, signed.getRoute(routeCount-1).ski)
 }
 
@@ -90,8 +90,8 @@ func TestScheduledDrainWaitsForQueuedReplacements(t *testing.T) {
 	}
 	signed.mutex.Unlock()
 	id := h.originKey.getID()
-	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}})
+	h.cache.SetProbes([]api.Probe{{Key: id, ProbeRound: 1}})
 	resume()
-	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, h.getAnswer)
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, ProbeRound: 1}, h.getAnswer)
 	assert.Equal(t, 2*routeCount, readField(signed, &signed.updateCount))
 }

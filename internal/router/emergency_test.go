@@ -23,8 +23,8 @@ func TestEmergencyResignsOvertakeScheduledOnes(t *testing.T) {
 				upstream.announceRoutes(emergencyNumber+1, routeCount, h.upstreamKey)
 			}
 			sendProbe := func() {
-				h.cache.SetProbes([]api.Probe{{Key: h.originKey.getID(), Wave: 1, Emergency: true}})
-				waitForValue(t, "answered wave", 1, func() uint64 { return h.getAnswer().Wave })
+				h.cache.SetProbes([]api.Probe{{Key: h.originKey.getID(), ProbeRound: 1, Emergency: true}})
+				waitForValue(t, "answered wave", 1, func() uint64 { return h.getAnswer().ProbeRound })
 			}
 			announceTable()
 			signed.waitForRoutes(routeCount, h.key)
@@ -46,8 +46,8 @@ func TestEmergencyResignsOvertakeScheduledOnes(t *testing.T) {
 }
 
 func (h *harness) probeKey(key *testKey, isEmergency bool) {
-	h.cache.SetProbes([]api.Probe{{Key: key.getID(), Wave: 1, Emergency: isEmergency}})
-	waitForValue(h.t, "answered wave", 1, func() uint64 { return h.getAnswer().Wave })
+	h.cache.SetProbes([]api.Probe{{Key: key.getID(), ProbeRound: 1, Emergency: isEmergency}})
+	waitForValue(h.t, "answered wave", 1, func() uint64 { return h.getAnswer().ProbeRound })
 }
 
 // Each case has one route that is re-signed at once, and one that is held back for a limited time.
@@ -90,13 +90,13 @@ func TestRevocationOfASentKeyEndsTheDelayOfResigns(t *testing.T) {
 			h.publishKeys(h.originKey, newKey, h.upstreamKey, h.key)
 			upstream.announceRoutes(0, 1, newKey, h.upstreamKey)
 			waitForValue(t, "UPDATEs", 2, func() int { return readField(signed, &signed.updateCount) })
-			probes := []api.Probe{{Key: model.KeyID{ASN: 64496}, Wave: 1, Emergency: test.isEmergency}}
+			probes := []api.Probe{{Key: model.KeyID{ASN: 64496}, ProbeRound: 1, Emergency: test.isEmergency}}
 			if !test.isEmergency {
 				// This many keys make a postponement last 41 s.
 				for index := range 4000 {
-					probes = append(probes, api.Probe{Key: model.KeyID{ASN: 64496, SKI: model.SKI{1, byte(index >> 8), byte(index)}}, Wave: 1})
+					probes = append(probes, api.Probe{Key: model.KeyID{ASN: 64496, SKI: model.SKI{1, byte(index >> 8), byte(index)}}, ProbeRound: 1})
 				}
-				probes = append(probes, api.Probe{Key: h.upstreamKey.getID(), Wave: 1})
+				probes = append(probes, api.Probe{Key: h.upstreamKey.getID(), ProbeRound: 1})
 			}
 			for _, sendsProbes := range []bool{test.isProbeFirst, !test.isProbeFirst} {
 				if sendsProbes {
@@ -133,14 +133,14 @@ func TestResignStaysPostponedLongerWhileManyKeysRetire(t *testing.T) {
 	h.publishKeys(h.originKey, h.upstreamKey, h.key, newKey)
 	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(1, h.key)
-	probes := []api.Probe{{Key: h.originKey.getID(), Wave: 1}}
+	probes := []api.Probe{{Key: h.originKey.getID(), ProbeRound: 1}}
 	for index := range byte(100) {
-		probes = append(probes, api.Probe{Key: model.KeyID{ASN: 64496, SKI: model.SKI{index}}, Wave: 1})
+		probes = append(probes, api.Probe{Key: model.KeyID{ASN: 64496, SKI: model.SKI{index}}, ProbeRound: 1})
 	}
 
 	startTime := time.Now()
 	h.cache.SetProbes(probes)
-	waitForValue(t, "answered wave", 1, func() uint64 { return h.getAnswer().Wave })
+	waitForValue(t, "answered wave", 1, func() uint64 { return h.getAnswer().ProbeRound })
 	h.deliverKey(newKey)
 	signed.waitForRoutes(1, newKey)
 	assert.GreaterOrEqual(t, time.Since(startTime), 2*time.Second)
@@ -149,7 +149,7 @@ func TestResignStaysPostponedLongerWhileManyKeysRetire(t *testing.T) {
 // makeEmergencyProbes returns probes for the ASNs from 1 to asnCount, which are on no path.
 func makeEmergencyProbes(asnCount uint32) (probes []api.Probe) {
 	for index := range asnCount {
-		probes = append(probes, api.Probe{Key: model.KeyID{ASN: index + 1}, Wave: 1, Emergency: true})
+		probes = append(probes, api.Probe{Key: model.KeyID{ASN: index + 1}, ProbeRound: 1, Emergency: true})
 	}
 	return probes
 }
@@ -176,7 +176,7 @@ func TestEmergencyDoesNotExtendAPostponement(t *testing.T) {
 	upstream, signed, _ := h.startFabric()
 	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(1, h.key)
-	h.cache.SetProbes(append(makeEmergencyProbes(1), api.Probe{Key: h.originKey.getID(), Wave: 1}))
+	h.cache.SetProbes(append(makeEmergencyProbes(1), api.Probe{Key: h.originKey.getID(), ProbeRound: 1}))
 	waitForValue(t, "answers", 2, func() int { return len(h.getReport().Answers) })
 	startTime := time.Now()
 	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)

@@ -41,7 +41,7 @@ func newMissingKeyExchange() *missingKeyExchange {
 	return &missingKeyExchange{changed: make(chan struct{}, 1), applied: make(chan struct{}), received: fallback.MissingKeys{}}
 }
 
-// listMissingKeys returns, sorted, the latest keys under which the router accepts no route. Stolen ones take precedence.
+// listMissingKeys returns, sorted, the latest keys under which the router accepts no route. Compromised ones take precedence.
 func (s *validationSnapshot) listMissingKeys() []model.KeyID {
 	ids := s.view.ListRevokedKeys(maxAnnouncedKeyCount / 2)
 	ids = append(ids, slices.DeleteFunc(s.view.ListRetiredKeys(maxAnnouncedKeyCount-len(ids)+len(s.retired)), s.isRetired)...)

@@ -70,12 +70,12 @@ func (p *probeResponder) setProbes(probes []api.Probe) {
 	p.probes = probes
 	p.emergencyProbes, p.scheduledProbes = drain.SplitProbes(probes)
 	p.router.orderResigns(probes)
-	// The end of a wave needs no report of its own, so each wave costs one.
-	waves := map[uint64]bool{}
+	// The end of a probe round needs no report of its own, so each probe round costs one.
+	rounds := map[uint64]bool{}
 	for _, probe := range slices.Concat(probes, p.router.viewClient.ListCountProbes()) {
-		waves[probe.Wave] = true
+		rounds[probe.ProbeRound] = true
 	}
-	hasEnded := func(answer api.ProbeAnswer) bool { return !waves[answer.Wave] }
+	hasEnded := func(answer api.ProbeAnswer) bool { return !rounds[answer.ProbeRound] }
 	p.emergencyAnswers = slices.DeleteFunc(slices.Clone(p.emergencyAnswers), hasEnded)
 	p.otherAnswers = slices.DeleteFunc(slices.Clone(p.otherAnswers), hasEnded)
 	p.router.report.setAnswers(slices.Concat(p.otherAnswers, p.emergencyAnswers))

@@ -155,7 +155,7 @@ func TestRouterThatLearnsOfARetirementTooLateKeepsNoRoute(t *testing.T) {
 	assert.Zero(t, h.getStatus().Routes.Best)
 }
 
-func TestEmergencyMakesARetiredKeyAStolenOne(t *testing.T) {
+func TestEmergencyMakesARetiredKeyACompromisedOne(t *testing.T) {
 	h := newHarness(t, time.Hour)
 	h.config.Policies = []policy.Config{{Name: "in", Rules: []policy.RuleConfig{{PathState: "valid", AddCommunities: []string{"1:1"}}}}}
 	upstream, signed, standard := h.startRetirementFabric()

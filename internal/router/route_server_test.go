@@ -241,14 +241,15 @@ func TestAlternativesAreSignedAndRollWithoutAWithdrawal(t *testing.T) {
 
 			// No selected route has the origin's key, and the drain still waits for the client that has it.
 			id := h.originKey.getID()
-			h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1, Emergency: format == "packed"}})
-			waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1, RouteCount: routeCount}, h.getAnswer)
+			h.cache.SetProbes([]api.Probe{{Key: id, ProbeRound: 1, Emergency: format == "packed"}})
+			waitForValue(t, "answer", api.ProbeAnswer{Key: id, ProbeRound: 1, RouteCount: routeCount}, h.getAnswer)
 			resume := signed.pauseReading()
 			announce(origin, newOriginKey, 1)
 			upstream.waitForServedRoutes(routeCount, newOriginKey, h.key)
-			assert.Never(t, func() bool { return h.getAnswer() == api.ProbeAnswer{Key: id, Wave: 1} }, 300*time.Millisecond, 10*time.Millisecond)
+			assert.Never(t, func() bool { return h.getAnswer() == api.ProbeAnswer{Key: id, ProbeRound: 1} },
+				300*time.Millisecond, 10*time.Millisecond)
 			resume()
-			waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, h.getAnswer)
+			waitForValue(t, "answer", api.ProbeAnswer{Key: id, ProbeRound: 1}, h.getAnswer)
 			assert.EqualValues(t, newOriginKey.ski, signed.getHops(routeCount - 1)[1].SKI)
 			h.cache.SetProbes(nil)
 

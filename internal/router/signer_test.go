@@ -105,22 +105,22 @@ func TestProbeAnswersCountRoutesAndNoticeLateArrivals(t *testing.T) {
 	resume := signed.pauseReading()
 	upstream.announceRoutes(0, 3, h.upstreamKey)
 	waitForValue(t, "routes sent to the paused peer", 3, func() int { return getJSON[[]api.Peer](h, api.PathPeers)[1].AdvertisedCount })
-	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}})
-	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1, RouteCount: 3}, h.getAnswer)
+	h.cache.SetProbes([]api.Probe{{Key: id, ProbeRound: 1}})
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, ProbeRound: 1, RouteCount: 3}, h.getAnswer)
 
 	upstream.announceRoutes(0, 3, newKey)
 	waitForValue(t, "re-signs", 3, func() uint64 { return h.getStatus().Counters.ResignsReceived })
 	h.publishKeys(h.upstreamKey, newKey, h.key)
-	if h.getAnswer() == (api.ProbeAnswer{Key: id, Wave: 1}) {
+	if h.getAnswer() == (api.ProbeAnswer{Key: id, ProbeRound: 1}) {
 		t.Fatal("the router answered zero while a peer had not consumed the old key")
 	}
 	resume()
-	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, h.getAnswer)
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, ProbeRound: 1}, h.getAnswer)
 
 	upstream.announceRoutes(0, 1, h.upstreamKey)
 	upstream.announceRoutes(0, 1, newKey)
-	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 2, PreviousWave: 1}})
-	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 2}, h.getAnswer)
-	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 3, PreviousWave: 2}})
-	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 3, Quiescent: true}, h.getAnswer)
+	h.cache.SetProbes([]api.Probe{{Key: id, ProbeRound: 2, PreviousProbeRound: 1}})
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, ProbeRound: 2}, h.getAnswer)
+	h.cache.SetProbes([]api.Probe{{Key: id, ProbeRound: 3, PreviousProbeRound: 2}})
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, ProbeRound: 3, Quiescent: true}, h.getAnswer)
 }

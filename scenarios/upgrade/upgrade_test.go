@@ -140,8 +140,8 @@ func (f *fabric) upgradeDuringRollovers(node *inventory.Node, index int) {
 
 // upgradeCADuringRollover holds a rollover at a gate while its CA stops. The index selects its kind and the gate.
 func (f *fabric) upgradeCADuringRollover(router string, index int) {
-	holdout := f.FindNode("router:" + quarantinedRouter)
-	connections := scenario.ListCutConnections(f.Inventory, scenario.ScopeView, holdout)
+	blockingRouter := f.FindNode("router:" + quarantinedRouter)
+	connections := scenario.ListCutConnections(f.Inventory, scenario.ScopeView, blockingRouter)
 	require.NoError(f.t, f.supervisor.BlockConnections(f.t.Context(), "holdout", connections))
 	f.startRollover(api.RolloverRequest{Router: router, Emergency: index%3 > 0, AllKeys: index%3 == 2})
 	authority := f.getCA(router)

@@ -150,7 +150,7 @@ func (d *decision) isLatestAdmission() bool {
 
 func (d *decision) enrolMember(certified Certification) {
 	if d.member.IsKeyEnded(certified.Key.SKI, d.EnrolmentSKI) || d.member.IsTLSKeyRevoked(certified.TLSKey) || !d.isLatestAdmission() {
-		d.revokeOvertakenTLSKey(certified.TLSKey)
+		d.revokeSupersededTLSKey(certified.TLSKey)
 		return
 	}
 	enrolled := certification{Key: certified.Key, Prefixes: d.member.Enrolment.Prefixes.Value, ASNs: d.member.Enrolment.ASNs.Value,
@@ -174,9 +174,9 @@ func (d *decision) changeEnrolment(certified Certification) {
 		d.addEvent(ledger.Entry{Kind: kind, EnrolmentSKI: d.EnrolmentSKI, OccurredAt: decidedAt}, data)
 	}
 	// Such a key is from a rollover that a recovery has lost. A later request may have confirmed the current key, whose end would be final.
-	isOvertaken := slices.ContainsFunc(d.member.Requests, func(other Setting[string]) bool { return other.DecidedAt.After(d.decidedAt) })
+	isSuperseded := slices.ContainsFunc(d.member.Requests, func(other Setting[string]) bool { return other.DecidedAt.After(d.decidedAt) })
 	if key := certified.Key; !enrolment.HasKey(key.SKI) && !d.member.IsKeyEnded(key.SKI, d.EnrolmentSKI) &&
-		d.decidedAt.After(enrolment.Keys.DecidedAt) && !isOvertaken {
+		d.decidedAt.After(enrolment.Keys.DecidedAt) && !isSuperseded {
 		d.addEvent(ledger.Entry{Kind: ledger.KindMemberCertified, SKI: key.SKI, EnrolmentSKI: d.EnrolmentSKI}, certification{Key: key})
 		for _, replaced := range enrolment.Keys.Value {
 			d.addEvent(ledger.Entry{Kind: ledger.KindCAKeyReplaced, SKI: replaced.SKI}, nil)
@@ -192,14 +192,14 @@ func (d *decision) changeEnrolment(certified Certification) {
 		addChange(kindRenewed, d.decidedAt, certified.Validity)
 	}
 	if enrolment.TLSKeySetAt.After(d.decidedAt) {
-		d.revokeOvertakenTLSKey(certified.TLSKey)
+		d.revokeSupersededTLSKey(certified.TLSKey)
 	} else if d.decidedAt.After(d.member.AdmittedAt) && !d.member.IsTLSKeyRevoked(certified.TLSKey) {
 		d.setTLSKey(certified.TLSKey)
 	}
 }
 
-// revokeOvertakenTLSKey revokes key unless it is the member's, because the command has already issued a certificate for it.
-func (d *decision) revokeOvertakenTLSKey(key TLSKey) {
+// revokeSupersededTLSKey revokes key unless it is the member's, because the command has already issued a certificate for it.
+func (d *decision) revokeSupersededTLSKey(key TLSKey) {
 	if !d.member.HasTLSKey(key) {
 		d.revokeTLSKeys(key)
 	}

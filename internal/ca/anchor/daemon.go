@@ -94,7 +94,7 @@ func runAnchor(ctx context.Context, n *ca.Node) error {
 	})
 	tlsService := a.OpenTLSService(a)
 	tlsService.RenewMembership = a.renewMembership
-	return a.RunTasks(ctx, a.recoverMembers, a.followState, a.watchRollovers, a.watchRemovals, newOriginKeeper(a).mirrorRepository,
+	return a.RunTasks(ctx, a.recoverMembers, a.followState, a.watchRollovers, a.watchRemovals, newOriginRetainer(a).mirrorRepository,
 		tlsService.Run)
 }
 

@@ -32,7 +32,7 @@ type host struct {
 	ca.Hosting
 	role       ca.Role
 	repository *publication.Client
-	lease      *lease.Keeper
+	lease      *lease.Renewer
 	leaseFile  *ca.StateFile[lease.State]
 	// trust is the last trust material that the repository has returned.
 	trust      atomic.Pointer[api.Trust]
@@ -83,7 +83,7 @@ func Run(ctx context.Context, settings *ca.Config, role ca.Role) error {
 		Holder: lease.DescribeHolder(process.Name, settings.APIListen), GetLease: h.getHeldLease,
 	}
 	defer h.ObjectKeys.Close()
-	h.lease = lease.NewKeeper(h.Holder, state)
+	h.lease = lease.NewRenewer(h.Holder, state)
 	var stopTenants context.CancelFunc
 	h.lifetime, stopTenants = context.WithCancel(ctx)
 	defer h.running.Wait()

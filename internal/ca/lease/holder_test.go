@@ -34,7 +34,7 @@ func TestProcessWithTheHoldersNameAndWildcardAddressOnAnotherHostIsAStandby(t *t
 	}
 	require.Equal(t, holder, runChild(0), "a restart on the same host")
 
-	k := createKeeper(State{})
+	k := createRenewer(State{})
 	k.request.Holder = runChild(syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET)
 	require.Contains(t, k.request.Holder, "0.0.0.0:8443")
 	k.applyResult(createResponse(holder, 7), nil, time.Now())

@@ -10,13 +10,13 @@ import (
 )
 
 func TestStandbyDoesNotClaimTheLeaseThatItHasLost(t *testing.T) {
-	require.Zero(t, createKeeper(State{Lease: createResponse("this", 1).Lease, IsStandby: true}).buildRequest().Previous)
+	require.Zero(t, createRenewer(State{Lease: createResponse("this", 1).Lease, IsStandby: true}).buildRequest().Previous)
 }
 
 func TestRegainingALeaseFromAnUnnoticedHolderIsATakeover(t *testing.T) {
 	granted := createResponse("this", 2)
 	granted.Granted = true
-	k := createKeeper(State{Lease: api.Lease{LeaseID: granted.Predecessor}})
+	k := createRenewer(State{Lease: api.Lease{LeaseID: granted.Predecessor}})
 	require.False(t, k.applyResult(granted, nil, time.Now()))
 	granted.Predecessor = granted.Lease.LeaseID
 	granted.Lease.LeaseID = api.LeaseID{Epoch: 2, Counter: 3}

@@ -70,7 +70,7 @@ func createRecoveringHolder(t *testing.T, delay time.Duration) *member {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(t, err)
 	m := &member{Node: newEmptyNode(), committed: make(chan struct{})}
-	m.Lease = lease.NewKeeper("standby", lease.State{IsStandby: true})
+	m.Lease = lease.NewRenewer("standby", lease.State{IsStandby: true})
 	require.ErrorIs(t, m.Lease.Run(t.Context(), lease.Options{
 		Repository: grantingRepository{}, Duration: time.Minute, GetKey: func() crypto.Signer { return key },
 		ObserveResult: func(api.LeaseResponse, error) {},

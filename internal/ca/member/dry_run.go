@@ -34,7 +34,7 @@ func (m *member) handleDryRun(request *http.Request, input api.RolloverRequest) 
 	}
 	startedAt := time.Now()
 	facts.Survey, err = m.gates.client.SurveyRouters(request.Context(), surveyRequest)
-	facts.WaveTime = time.Since(startedAt)
+	facts.ProbeRoundTime = time.Since(startedAt)
 	group.Wait()
 	if err != nil {
 		return api.DryRun{}, httpapi.Errorf(http.StatusBadGateway, "the repository has not surveyed the routers: %v", err)
@@ -55,7 +55,7 @@ func (m *member) prepareDryRun(routerName string) (router *managedRouter, settin
 	case router.machine.Policy.Decommissioned:
 		return nil, settings, survey, httpapi.Errorf(http.StatusConflict, "router %q: %v", routerName, rollover.ErrDecommissioned)
 	}
-	survey = report.SurveyRequest{Router: router.name, Wave: rand.Uint64(), SilenceTimeout: m.loaded.SilenceTimeout.Duration()}
+	survey = report.SurveyRequest{Router: router.name, ProbeRound: rand.Uint64(), SilenceTimeout: m.loaded.SilenceTimeout.Duration()}
 	survey.Keys, survey.Position = router.machine.ListSurveyedKeys()
 	return router, router.settings, survey, nil
 }

@@ -38,7 +38,9 @@ func (r gateRequest) computeWait(cycle time.Duration, probeCount int) time.Durat
 		return 0
 	case r.hasEmergency:
 		return min(model.Cycle(cycle).EmergencyStallTimeout()/4, 250*time.Millisecond)
-	case !slices.ContainsFunc(r.gates, func(gate api.GateQuery) bool { return gate.Probe.Wave != 0 || gate.Silent != "" || gate.FreshOnly }):
+	case !slices.ContainsFunc(r.gates, func(gate api.GateQuery) bool {
+		return gate.Probe.ProbeRound != 0 || gate.Silent != "" || gate.FreshOnly
+	}):
 		return min(cycle/6, 3*time.Second) // A new standby is usually all that waits.
 	}
 	return min(cycle/6, max(500*time.Millisecond, time.Duration(probeCount)*2*time.Millisecond), 3*time.Second)
@@ -122,7 +124,7 @@ func (w *gateWatcher) waitWhileIdle(ctx context.Context, hasExternalRouters bool
 }
 
 // updateSessionAlarm waits half a cycle, in which a restarted cache or a new leader gets the sessions back.
-func (w *gateWatcher) updateSessionAlarm(disconnected []api.Holdout) {
+func (w *gateWatcher) updateSessionAlarm(disconnected []api.BlockingRouter) {
 	if len(disconnected) == 0 || w.connectedAt.IsZero() {
 		w.connectedAt = time.Now()
 	}

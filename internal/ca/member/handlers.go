@@ -257,7 +257,7 @@ func (m *member) handleKeyRevocation(request *http.Request, input api.KeyRevocat
 	} else if err != nil {
 		return api.Key{}, err
 	}
-	// This also makes a key that a scheduled rollover has revoked a stolen one.
+	// This also makes a key that a scheduled rollover has revoked a compromised one.
 	entry := ledger.Entry{
 		Kind: ledger.KindKeyRevoked, Cause: ledger.CauseEmergency, Member: m.Settings.ASN, SKI: input.SKI,
 		Actor: httpapi.GetCaller(request).String(), Reason: input.Reason, SuspectedAt: input.SuspectedAt,

@@ -38,7 +38,7 @@ func (m *member) registerRouterMetrics() {
 			if status.Current == nil {
 				return 0
 			}
-			return float64(status.Current.HoldoutCount)
+			return float64(status.Current.BlockingRouterCount)
 		},
 	}})
 	m.Daemon.AddGauge("pathseal_ca_schedule_frozen", "1 if the rollover schedule is frozen.",

@@ -16,18 +16,18 @@ import (
 )
 
 // handleRolloverQuery returns one rollover. With ?phase=P it first waits for the phase to differ from P.
-// With &holdout_count=N the wait also ends when there are fewer holdouts than N.
+// With &holdout_count=N the wait also ends when there are fewer blocking routers than N.
 func (m *member) handleRolloverQuery(request *http.Request) (*api.Rollover, error) {
-	holdoutCount, _ := strconv.Atoi(request.URL.Query().Get("holdout_count")) // 0 never ends the wait.
-	return m.waitForRollover(request.Context(), request.PathValue("id"), request.URL.Query().Get("phase"), holdoutCount, time.Second)
+	blockingRouterCount, _ := strconv.Atoi(request.URL.Query().Get("holdout_count")) // 0 never ends the wait.
+	return m.waitForRollover(request.Context(), request.PathValue("id"), request.URL.Query().Get("phase"), blockingRouterCount, time.Second)
 }
 
 func (m *member) waitForRollover(
-	ctx context.Context, id, knownPhase string, knownHoldoutCount int, timeout time.Duration,
+	ctx context.Context, id, knownPhase string, knownBlockingRouterCount int, timeout time.Duration,
 ) (found *api.Rollover, err error) {
 	m.waitUntil(ctx, timeout, func() bool {
 		found = m.withholdUnrecordedFinish(m.findRollover(id))
-		return found == nil || found.Phase != knownPhase || found.HoldoutCount < knownHoldoutCount
+		return found == nil || found.Phase != knownPhase || found.BlockingRouterCount < knownBlockingRouterCount
 	})
 	if found == nil {
 		return nil, httpapi.Errorf(http.StatusNotFound, "no recent rollover has the id %.128q", id)

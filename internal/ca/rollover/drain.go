@@ -10,17 +10,17 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// maxStoredRouters bounds the holdouts and skipped routers that a rollover's result names.
+// maxStoredRouters bounds the blocking routers and skipped routers that a rollover's result names.
 const maxStoredRouters = 4
 
 // drainGate is the evidence that this process has collected for one retired key.
 type drainGate struct {
 	probe api.Probe
-	// previousWaveAt is when probe.PreviousWave ended without holdouts. It is zero after a wave that had some.
-	previousWaveAt time.Time
-	// isPreviousWavePartial is that of api.GateQuery.
-	isPreviousWavePartial bool
-	// startedAt is the time of the first evidence. answeredAt is when the current wave started, or reached answeredCount.
+	// previousProbeRoundAt is when probe.PreviousProbeRound ended without blocking routers. It is zero after a probe round that had some.
+	previousProbeRoundAt time.Time
+	// isPreviousProbeRoundPartial is that of api.GateQuery.
+	isPreviousProbeRoundPartial bool
+	// startedAt is the time of the first evidence. answeredAt is when the current probe round started, or reached answeredCount.
 	startedAt, answeredAt time.Time
 	answeredCount         int
 	// drainedAt is when the reporting routers were first confirmed to have drained.
@@ -29,8 +29,8 @@ type drainGate struct {
 	isPaused bool
 
 	evidence api.GateEvidence
-	// minHoldoutCount is 0 until most routers have answered.
-	maxAnsweredCount, minHoldoutCount int
+	// minBlockingRouterCount is 0 until most routers have answered.
+	maxAnsweredCount, minBlockingRouterCount int
 	// Most routers have answered, with no interruption longer than a cycle, from observedSince to observedAt.
 	observedSince, observedAt time.Time
 	// dependentAt is when a router last reported routes under the key.
@@ -59,7 +59,7 @@ func (m *Machine) signsUntilSwitch(key *Key) bool {
 }
 
 // pauseDrains pauses the scheduled drain of each key that a router still signs with, since no re-sign can end it.
-// The drain's timeouts count from its resumption. A key that may be stolen is excepted.
+// The drain's timeouts count from its resumption. A key that may be compromised is excepted.
 func (m *Machine) pauseDrains(now time.Time) {
 	for _, key := range m.Keys {
 		r := m.findDrainingRollover(key)
@@ -76,24 +76,24 @@ func (m *Machine) pauseDrains(now time.Time) {
 }
 
 // allowsDrainFallback reports whether routers may end a stalled drain of key by ignoring the stalled peer's routes, which they lose
-// 1.5 cycles after its revocation. Without an operator's request, only a key that may be stolen or a removed router's justifies that.
+// 1.5 cycles after its revocation. Without an operator's request, only a key that may be compromised or a removed router's justifies that.
 func (m *Machine) allowsDrainFallback(key *Key) bool {
 	return m.needsEarlyRevocation(key) || slices.ContainsFunc(m.listDrainingRollovers(key), m.allowsFallback)
 }
 
-// needsEarlyRevocation reports whether key may be stolen, or is that of a removed router.
+// needsEarlyRevocation reports whether key may be compromised, or is that of a removed router.
 func (m *Machine) needsEarlyRevocation(key *Key) bool {
 	return key.Retirement.Cause == RetirementSuspected || m.Policy.Decommissioned && !key.isOfRenamedRouter
 }
 
 func (m *Machine) buildDrainQuery(key *Key, now time.Time) api.GateQuery {
 	query := api.GateQuery{Router: m.routerName, Probe: key.drain.probe, AllowsFallback: m.allowsDrainFallback(key)}
-	query.IsPreviousWavePartial = key.drain.isPreviousWavePartial
+	query.IsPreviousProbeRoundPartial = key.drain.isPreviousProbeRoundPartial
 	if key.isOfRenamedRouter && !m.Policy.Decommissioned {
 		query.Router = "" // The name now belongs to another router.
 	}
 	r := m.findDrainingRollover(key)
-	query.NeedsKnownExtent = !r.isExpedited() && query.Probe.PreviousWave != 0 && now.Before(m.computeFixedWaitEnd(r))
+	query.NeedsKnownExtent = !r.isExpedited() && query.Probe.PreviousProbeRound != 0 && now.Before(m.computeFixedWaitEnd(r))
 	return query
 }
 
@@ -146,15 +146,15 @@ func (m *Machine) combineDrainResult(r *Rollover, key *Key, result string) strin
 	return result
 }
 
-// storeEvidence reports whether evidence shows progress: fewer routes or holdouts, more routers that have answered, sent output,
+// storeEvidence reports whether evidence shows progress: fewer routes or blocking routers, more routers that have answered, sent output,
 // or a graceful restart, which its own timer ends.
 func (g *drainGate) storeEvidence(evidence api.GateEvidence, maxInterruption time.Duration, now time.Time) bool {
-	// A new wave starts without answers, and so without routes. Its holdouts, whose output is summed, are more at first.
+	// A new probe round starts without answers, and so without routes. Its blocking routers, whose output is summed, are more at first.
 	hasFewerRoutes := evidence.RouteCount < g.evidence.RouteCount && evidence.AnsweredCount >= g.evidence.AnsweredCount
-	hasSentOutput := evidence.SentCount > g.evidence.SentCount && evidence.HoldoutCount <= g.evidence.HoldoutCount
-	hasProgressed := evidence.AnsweredCount > g.maxAnsweredCount || evidence.HoldoutCount < g.minHoldoutCount ||
+	hasSentOutput := evidence.SentCount > g.evidence.SentCount && evidence.BlockingRouterCount <= g.evidence.BlockingRouterCount
+	hasProgressed := evidence.AnsweredCount > g.maxAnsweredCount || evidence.BlockingRouterCount < g.minBlockingRouterCount ||
 		hasFewerRoutes || hasSentOutput || evidence.IsRetaining
-	// Routers that restart or return keep adding answers, so only a hundredth of the island shows that the wave still spreads.
+	// Routers that restart or return keep adding answers, so only a hundredth of the island shows that the probe round still spreads.
 	if evidence.AnsweredCount > g.answeredCount+evidence.EnrolledCount/100 || g.startedAt.IsZero() {
 		g.startedAt, g.answeredAt, g.answeredCount = cmp.Or(g.startedAt, now), now, evidence.AnsweredCount
 	}
@@ -168,16 +168,16 @@ func (g *drainGate) storeEvidence(evidence api.GateEvidence, maxInterruption tim
 			g.observedSince = now
 		}
 		g.observedAt = now
-		g.minHoldoutCount = min(cmp.Or(g.minHoldoutCount, evidence.HoldoutCount), evidence.HoldoutCount)
+		g.minBlockingRouterCount = min(cmp.Or(g.minBlockingRouterCount, evidence.BlockingRouterCount), evidence.BlockingRouterCount)
 	}
 	return hasProgressed
 }
 
-// isPartialWaveDue reports whether the routers that have answered should get another wave while holdouts remain. The drain
-// then stops waiting for them, so their later failures cannot hold it. The intervals grow with its age.
-func (g *drainGate) isPartialWaveDue(cycle model.Cycle, now time.Time) bool {
+// isPartialProbeRoundDue reports whether the routers that have answered should get another probe round while blocking routers remain. The
+// drain then stops waiting for them, so their later failures cannot hold it. The intervals grow with its age.
+func (g *drainGate) isPartialProbeRoundDue(cycle model.Cycle, now time.Time) bool {
 	interval := max(cycle.DrainProgressInterval()*2, g.answeredAt.Sub(g.startedAt)/2)
-	return g.evidence.AllowsPartialWave && g.evidence.HasMajorityAnswered() && now.Sub(g.answeredAt) >= interval
+	return g.evidence.AllowsPartialProbeRound && g.evidence.HasMajorityAnswered() && now.Sub(g.answeredAt) >= interval
 }
 
 // evaluateDrainGate returns the api.Rollover.DrainResult if the latest evidence opens the gate of key, and otherwise "".
@@ -187,8 +187,8 @@ func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string
 	if evidence.IsMajoritySilent() && !r.isExpedited() {
 		return ""
 	}
-	if evidence.HoldoutCount == 0 && gate.probe.PreviousWave != 0 && evidence.Quiescent {
-		gate.drainedAt = cmp.Or(gate.drainedAt, gate.previousWaveAt, now)
+	if evidence.BlockingRouterCount == 0 && gate.probe.PreviousProbeRound != 0 && evidence.Quiescent {
+		gate.drainedAt = cmp.Or(gate.drainedAt, gate.previousProbeRoundAt, now)
 		if evidence.NonReportingCount > 0 && !r.isExpedited() && now.Before(m.computeFixedWaitEnd(r)) {
 			return ""
 		}
@@ -200,20 +200,20 @@ func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string
 	if deadline, result := m.computeDrainDeadline(r, key); evidence.HasMajorityAnswered() && !now.Before(deadline) {
 		return result
 	}
-	if evidence.HoldoutCount == 0 || gate.isPartialWaveDue(m.Policy.Cycle, now) {
+	if evidence.BlockingRouterCount == 0 || gate.isPartialProbeRoundDue(m.Policy.Cycle, now) {
 		// Zero counts alone are no proof, because an update may have been in transit between them.
-		gate.probe.PreviousWave = gate.probe.Wave
-		gate.probe.Wave = m.generateID()
-		gate.isPreviousWavePartial = evidence.IsPartial()
-		gate.previousWaveAt, gate.answeredAt, gate.answeredCount = time.Time{}, now, 0
-		if evidence.HoldoutCount == 0 {
-			gate.previousWaveAt = now
+		gate.probe.PreviousProbeRound = gate.probe.ProbeRound
+		gate.probe.ProbeRound = m.generateID()
+		gate.isPreviousProbeRoundPartial = evidence.IsPartial()
+		gate.previousProbeRoundAt, gate.answeredAt, gate.answeredCount = time.Time{}, now, 0
+		if evidence.BlockingRouterCount == 0 {
+			gate.previousProbeRoundAt = now
 		}
 	}
 	return ""
 }
 
-// classifyDrain returns the api.Rollover.DrainResult of a gate without holdouts.
+// classifyDrain returns the api.Rollover.DrainResult of a gate without blocking routers.
 func classifyDrain(r *Rollover, evidence api.GateEvidence) string {
 	switch {
 	case evidence.StalledCount > 0:
@@ -248,14 +248,14 @@ func (m *Machine) computeDrainDeadline(r *Rollover, key *Key) (time.Time, string
 // computeDrainOverride returns until when routes under key hold its drain.
 func (m *Machine) computeDrainOverride(r *Rollover, key *Key) time.Time {
 	overrideAt := r.PhaseStartedAt.Add(m.Policy.Cycle.GateOverrideDelay())
-	// The key of a removed or faulty router, or one that may be stolen, must not stay valid until its expiry.
+	// The key of a removed or faulty router, or one that may be compromised, must not stay valid until its expiry.
 	if r.Actor != ActorRecovery && !m.Policy.Decommissioned && !key.mayBeCompromised() {
 		overrideAt = clock.SelectLater(overrideAt, m.computeExpiryOverride(key))
 	}
 	return overrideAt
 }
 
-// updateDrainProgress sums the evidence of r's keys, and keeps that of the key with the most routes or holdouts.
+// updateDrainProgress sums the evidence of r's keys, and keeps that of the key with the most routes or blocking routers.
 func (m *Machine) updateDrainProgress(r *Rollover, hasProgressed bool, now time.Time) {
 	var progress api.DrainProgress
 	var evidence []api.GateEvidence
@@ -266,7 +266,8 @@ func (m *Machine) updateDrainProgress(r *Rollover, hasProgressed bool, now time.
 		}
 	}
 	r.storeEvidence(slices.MaxFunc(evidence, func(left, right api.GateEvidence) int {
-		return cmp.Or(left.RouteCount-right.RouteCount, left.HoldoutCount-right.HoldoutCount, left.EnrolledCount-right.EnrolledCount)
+		return cmp.Or(left.RouteCount-right.RouteCount, left.BlockingRouterCount-right.BlockingRouterCount,
+			left.EnrolledCount-right.EnrolledCount)
 	}), now)
 	if r.evidence.AnsweredCount == 0 {
 		return
@@ -293,8 +294,9 @@ func (r *Rollover) recordDrainEnd(result string, evidence api.GateEvidence, end 
 	if r.DrainResult == "" || r.DrainResult == api.DrainComplete || r.DrainResult == api.DrainUnconfirmed && result != api.DrainComplete {
 		r.DrainResult = cmp.Or(result, r.DrainResult)
 	}
-	if count := evidence.HoldoutCount + evidence.StalledCount + evidence.DisconnectedCount + evidence.SkippedCount; count > r.SkippedCount {
-		r.Skipped = selectStoredRouters(slices.Concat(evidence.Holdouts, evidence.Stalled, evidence.Disconnected, evidence.Skipped))
+	count := evidence.BlockingRouterCount + evidence.StalledCount + evidence.DisconnectedCount + evidence.SkippedCount
+	if count > r.SkippedCount {
+		r.Skipped = selectStoredRouters(slices.Concat(evidence.BlockingRouters, evidence.Stalled, evidence.Disconnected, evidence.Skipped))
 		r.SkippedCount = count
 	}
 	if !r.SigningSwitchedAt.IsZero() {
@@ -303,7 +305,7 @@ func (r *Rollover) recordDrainEnd(result string, evidence api.GateEvidence, end 
 }
 
 // selectStoredRouters returns the first few routers, without the fields that apply only during a wait.
-func selectStoredRouters(routers []api.Holdout) (stored []api.Holdout) {
+func selectStoredRouters(routers []api.BlockingRouter) (stored []api.BlockingRouter) {
 	for _, router := range routers[:min(len(routers), maxStoredRouters)] {
 		router.NextStep = ""
 		router.WaitEndsAt = time.Time{}

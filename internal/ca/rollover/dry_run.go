@@ -14,8 +14,8 @@ import (
 type DryRunInput struct {
 	Request api.RolloverRequest
 	Survey  api.Survey
-	// WaveTime is how long the routers took to answer the survey.
-	WaveTime time.Duration
+	// ProbeRoundTime is how long the routers took to answer the survey.
+	ProbeRoundTime time.Duration
 	// SignerError is why a call to the router has just failed, or nil.
 	SignerError error
 	// NeedsOperator means that a person must enrol or switch the key of an external router.
@@ -58,7 +58,7 @@ func (m *Machine) PredictRollover(input DryRunInput, now time.Time) api.DryRun {
 	standby := m.findKeyInState(api.KeyStandby)
 	if standby != nil && standby.IsAcknowledged() && !discardsStandby(request, standby) {
 		p.standby = standby
-		p.isKeyLacking = survey.Evidence.HoldoutCount > 0 || !survey.Evidence.HasIslands && !survey.Evidence.IsConfirmedByAll()
+		p.isKeyLacking = survey.Evidence.BlockingRouterCount > 0 || !survey.Evidence.HasIslands && !survey.Evidence.IsConfirmedByAll()
 	}
 	if key := cmp.Or(m.findSigningKey(), m.findFormerSigningKey()); key != nil {
 		p.oldSKI, p.oldKey = key.SKI, key
@@ -76,20 +76,20 @@ func (m *Machine) PredictRollover(input DryRunInput, now time.Time) api.DryRun {
 	}
 }
 
-// estimateViewDelay returns how long a publication takes to reach every router: the shortest earlier purge, or else a wave.
+// estimateViewDelay returns how long a publication takes to reach every router: the shortest earlier purge, or else a probe round.
 func (p prediction) estimateViewDelay() time.Duration {
 	var shortest float64
 	for _, r := range p.machine.Rollovers {
-		if len(r.RevokedSKIs) > 0 && r.IsFinished() && r.HoldoutCount+r.NonReportingCount == 0 {
+		if len(r.RevokedSKIs) > 0 && r.IsFinished() && r.BlockingRouterCount+r.NonReportingCount == 0 {
 			shortest = min(cmp.Or(shortest, r.PurgeSeconds), r.PurgeSeconds)
 		}
 	}
-	return cmp.Or(convertSeconds(shortest), p.WaveTime)
+	return cmp.Or(convertSeconds(shortest), p.ProbeRoundTime)
 }
 
 func (p prediction) estimateStage(now time.Time) time.Duration {
 	evidence := p.Survey.Evidence
-	delay := p.WaveTime
+	delay := p.ProbeRoundTime
 	var age time.Duration
 	if p.standby != nil {
 		age = now.Sub(p.standby.AcknowledgedAt)
@@ -123,7 +123,7 @@ func (p prediction) skipsDrain() bool {
 }
 
 func (p prediction) estimateDrain() time.Duration {
-	duration := convertSeconds(p.Survey.ResignSeconds) + 2*p.WaveTime
+	duration := convertSeconds(p.Survey.ResignSeconds) + 2*p.ProbeRoundTime
 	silenceTimeout := p.machine.Policy.SilenceTimeout
 	switch {
 	case p.skipsDrain():
@@ -150,7 +150,7 @@ func (p prediction) listRisks(now time.Time) []api.Risk {
 	evidence := p.Survey.Evidence
 	isEmergency := p.Request.Emergency
 	risks := []api.Risk{}
-	addRisk := func(applies bool, code, reason string, routers []api.Holdout, routerCount int) {
+	addRisk := func(applies bool, code, reason string, routers []api.BlockingRouter, routerCount int) {
 		if applies {
 			risks = append(risks, api.Risk{Code: code, Reason: reason, Routers: routers, RouterCount: routerCount})
 		}

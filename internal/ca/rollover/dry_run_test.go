@@ -20,7 +20,7 @@ func TestPredictionGivesTheWaitsAndRisksOfEachCase(t *testing.T) {
 	stalled := healthy
 	stalled.StalledCount = 1
 	cutOff := api.Survey{Evidence: *createCutOffEvidence(), CutOffCount: 1, SilentCount: 1, DrainWait: testCycle}
-	stale := api.Survey{Evidence: *createHoldoutEvidence(), CutOffCount: 1}
+	stale := api.Survey{Evidence: *createBlockingRouterEvidence(), CutOffCount: 1}
 	for name, test := range map[string]struct {
 		input    DryRunInput
 		duration time.Duration

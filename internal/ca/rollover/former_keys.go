@@ -84,7 +84,7 @@ func (m *Machine) findReplacedKey(isEmergency bool) *Key {
 	return m.findSigningKey()
 }
 
-// listFormerKeyEntries reports as stolen the keys of a former name that were retired in the two cycles before an emergency, so that
+// listFormerKeyEntries reports as compromised the keys of a former name that were retired in the two cycles before an emergency, so that
 // routers stop using their routes. The emergency's own entry has that effect only on the keys of the present name.
 func (m *Machine) listFormerKeyEntries(l *Ledger) (entries []ledger.Entry) {
 	r := findFirst(m.Rollovers, func(r *Rollover) bool { return r.Emergency && !l.HasRequest(ledger.KindEmergencyFinished, r.ID) })

@@ -10,7 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// ListGates returns the queries whose evidence the machine waits for, and starts the first wave
+// ListGates returns the queries whose evidence the machine waits for, and starts the first probe round
 // of each key that has begun to drain.
 func (m *Machine) ListGates(now time.Time) []api.GateQuery {
 	if !m.recovered {
@@ -22,8 +22,8 @@ func (m *Machine) ListGates(now time.Time) []api.GateQuery {
 		case m.needsStageEvidence(key, now):
 			gates = append(gates, m.buildStageQuery(key, now))
 		case key.isRetired() && m.needsDrainEvidence(key):
-			if probe.Wave == 0 {
-				*probe = api.Probe{Key: model.KeyID{ASN: key.ASN, SKI: key.SKI}, Wave: m.generateID()}
+			if probe.ProbeRound == 0 {
+				*probe = api.Probe{Key: model.KeyID{ASN: key.ASN, SKI: key.SKI}, ProbeRound: m.generateID()}
 			}
 			probe.Emergency = slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool { return r.isExpedited() && r.Phase == api.PhaseDrain })
 			gates = append(gates, m.buildDrainQuery(key, now))
@@ -70,7 +70,7 @@ func (m *Machine) allowsFallback(r *Rollover) bool {
 // ApplyEvidence feeds in the answer to a query. It ignores a query that is no longer current.
 func (m *Machine) ApplyEvidence(query api.GateQuery, evidence api.GateEvidence, now time.Time) {
 	switch {
-	case query.Probe.Wave != 0:
+	case query.Probe.ProbeRound != 0:
 		if key := m.FindKey(query.Probe.Key.SKI); key != nil && key.isRetired() && key.drain.probe == query.Probe {
 			m.applyDrainEvidence(key, evidence, now)
 		}
@@ -160,7 +160,7 @@ func (m *Machine) needsStageEvidence(key *Key, now time.Time) bool {
 }
 
 func (m *Machine) applyStageEvidence(key *Key, query api.GateQuery, evidence api.GateEvidence, now time.Time) {
-	if evidence.HoldoutCount == 0 && !evidence.IsMajoritySilent() {
+	if evidence.BlockingRouterCount == 0 && !evidence.IsMajoritySilent() {
 		m.confirmedPosition = key.Position
 	}
 	isOpen := evidence.IsOpen(query)

@@ -9,12 +9,12 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// createHoldoutEvidence returns the evidence of nine reporting routers, one of which has not answered.
-func createHoldoutEvidence() *api.GateEvidence {
+// createBlockingRouterEvidence returns the evidence of nine reporting routers, one of which has not answered.
+func createBlockingRouterEvidence() *api.GateEvidence {
 	evidence := createOpenEvidence()
 	evidence.Quiescent, evidence.AnsweredCount = false, 8
-	evidence.HoldoutCount = 1
-	evidence.Holdouts = []api.Holdout{{Router: "r9"}}
+	evidence.BlockingRouterCount = 1
+	evidence.BlockingRouters = []api.BlockingRouter{{Router: "r9"}}
 	return &evidence
 }
 
@@ -28,10 +28,10 @@ func (h *harness) checkPhaseDuration(id, phase string, duration time.Duration) {
 	require.NotEqual(h.t, phase, h.GetRollover(id, h.now).Phase)
 }
 
-func TestHoldoutWithoutRoutesDelaysAScheduledGateBoundedly(t *testing.T) {
+func TestBlockingRouterWithoutRoutesDelaysAScheduledGateBoundedly(t *testing.T) {
 	for phase, duration := range map[string]time.Duration{api.PhaseDrain: 3 * testCycle, api.PhasePurge: 2 * testCycle} {
 		h := newHarness(t)
-		h.blockedEvidence = createHoldoutEvidence()
+		h.blockedEvidence = createBlockingRouterEvidence()
 		id := h.holdInPhase(phase)
 		h.checkPhaseDuration(id, phase, duration)
 		h.checkPhase(id, api.PhaseDone)
@@ -61,7 +61,7 @@ func TestLossOfReportsDoesNotOpenALongDrain(t *testing.T) {
 	h := newHarness(t)
 	id := h.holdInPhase(api.PhaseDrain)
 	h.runFor(10*testCycle, testCycle/2)
-	h.blockedEvidence = createHoldoutEvidence()
+	h.blockedEvidence = createBlockingRouterEvidence()
 	h.runSteps()
 	h.checkPhaseDuration(id, api.PhaseDrain, 2*testCycle)
 }
@@ -69,7 +69,7 @@ func TestLossOfReportsDoesNotOpenALongDrain(t *testing.T) {
 func TestEmergencyDrainContinuesWithProgressForHalfACycle(t *testing.T) {
 	h := newHarness(t)
 	h.blockedPhase = api.PhaseDrain
-	h.blockedEvidence = createHoldoutEvidence()
+	h.blockedEvidence = createBlockingRouterEvidence()
 	h.blockedEvidence.RouteCount = 10_000
 	id := h.startRequest(api.RolloverRequest{Emergency: true})
 	for range 299 {
@@ -91,7 +91,7 @@ func TestEmergencyKeepsItsTotalLimitOnlyAfterATimelyPublication(t *testing.T) {
 	} {
 		h := newHarness(t)
 		h.blockedPhase = api.PhaseDrain
-		h.blockedEvidence = createHoldoutEvidence()
+		h.blockedEvidence = createBlockingRouterEvidence()
 		h.blockedEvidence.HoldTime = testCycle
 		h.isCutOff = true
 		id := h.startRequest(api.RolloverRequest{Emergency: true, AllKeys: true})
@@ -137,8 +137,8 @@ func TestRouterWithoutTheKeyInItsViewCompletesTheSwitch(t *testing.T) {
 // createCutOffEvidence returns the evidence of an island in which one of nine routers runs, and has been silent for two cycles.
 func createCutOffEvidence() *api.GateEvidence {
 	evidence := createOpenEvidence()
-	evidence.HoldoutCount, evidence.SilentCount, evidence.ReportedCount, evidence.ConfirmedCount = 1, 1, 8, 8
-	evidence.Holdouts = []api.Holdout{{ASN: 64501, Router: "border"}}
+	evidence.BlockingRouterCount, evidence.SilentCount, evidence.ReportedCount, evidence.ConfirmedCount = 1, 1, 8, 8
+	evidence.BlockingRouters = []api.BlockingRouter{{ASN: 64501, Router: "border"}}
 	return &evidence
 }
 
@@ -178,7 +178,7 @@ func TestSilentRouterDelaysNeitherAnOldStandbyNorAnEmergency(t *testing.T) {
 func TestRouterWithoutAUsableKeyWaitsAtMostTwoCycles(t *testing.T) {
 	h := newHarness(t)
 	h.startRequest(api.RolloverRequest{Emergency: true, Quarantine: true})
-	h.blockedEvidence = createHoldoutEvidence()
+	h.blockedEvidence = createBlockingRouterEvidence()
 	h.checkPhaseDuration(h.holdInPhase(api.PhaseStage), api.PhaseStage, 2*testCycle)
 	require.Zero(t, h.countEvents(api.EventGateOverridden))
 }
@@ -248,7 +248,7 @@ func TestEmergencyStallLastsTheHoldTimeFromTheLastSentOutput(t *testing.T) {
 		h := newHarness(t)
 		h.Policy.SilenceTimeout = 150 * time.Second
 		h.blockedPhase = api.PhaseDrain
-		h.blockedEvidence = createHoldoutEvidence()
+		h.blockedEvidence = createBlockingRouterEvidence()
 		h.blockedEvidence.HoldTime = holdTime
 		id := h.startRequest(api.RolloverRequest{Emergency: true})
 		for range 100 {
@@ -262,7 +262,7 @@ func TestEmergencyStallLastsTheHoldTimeFromTheLastSentOutput(t *testing.T) {
 
 func TestStageGateWaitsForAReportingRouterUntilTheOldCertificateNearsItsExpiry(t *testing.T) {
 	h := newHarness(t)
-	h.blockedEvidence = createHoldoutEvidence()
+	h.blockedEvidence = createBlockingRouterEvidence()
 	id := h.holdInPhase(api.PhaseStage)
 	h.runFor(200*testCycle, testCycle)
 	h.restartFrom(h.copyDisk())
@@ -286,7 +286,7 @@ func TestAllowFallbackReleasesAHeldRolloverAndNoLaterOne(t *testing.T) {
 }
 
 func TestRouterThatIsEnrolledAgainWithItsKeyWaitsForACutOffRouter(t *testing.T) {
-	for _, evidence := range []*api.GateEvidence{createHoldoutEvidence(), createCutOffEvidence()} {
+	for _, evidence := range []*api.GateEvidence{createBlockingRouterEvidence(), createCutOffEvidence()} {
 		h := newHarness(t)
 		oldSKI := h.router.SigningSKI
 		h.Policy.Decommissioned = true

@@ -43,7 +43,7 @@ type harness struct {
 	events []api.KeyEvent
 
 	blockedPhase string
-	// blockedEvidence, if set, replaces the evidence of one dependent holdout in blockedPhase.
+	// blockedEvidence, if set, replaces the evidence of one dependent blocking router in blockedPhase.
 	blockedEvidence *api.GateEvidence
 	// isCutOff means that the CA cannot reach the repository.
 	isCutOff          bool
@@ -166,23 +166,23 @@ func (h *harness) answerGates() {
 		phase := api.PhaseStage
 		if gate.FreshOnly {
 			phase = api.PhasePurge
-		} else if gate.Probe.Wave != 0 {
+		} else if gate.Probe.ProbeRound != 0 {
 			phase = api.PhaseDrain
 		}
 		evidence := createOpenEvidence()
-		evidence.Quiescent = gate.Probe.PreviousWave != 0
+		evidence.Quiescent = gate.Probe.PreviousProbeRound != 0
 		evidence.NonReportingCount = h.nonReportingCount
 		if phase == h.blockedPhase && h.blockedEvidence != nil {
 			evidence = *h.blockedEvidence
 		} else if phase == h.blockedPhase || phase == api.PhaseDrain && gate.Probe.Key.SKI == h.router.SigningSKI {
 			evidence.Quiescent = false
-			evidence.HoldoutCount = 1
-			evidence.Holdouts = []api.Holdout{{Router: "r9"}}
+			evidence.BlockingRouterCount = 1
+			evidence.BlockingRouters = []api.BlockingRouter{{Router: "r9"}}
 			evidence.DependentCount, evidence.RouteCount = 1, 7
 		}
 		if gate.Silent != api.SilentAwaited && evidence.SilentCount > 0 && evidence.SilentWait == 0 {
-			evidence.Skipped, evidence.SkippedCount = evidence.Holdouts, evidence.HoldoutCount
-			evidence.Holdouts, evidence.HoldoutCount, evidence.SilentCount = nil, 0, 0
+			evidence.Skipped, evidence.SkippedCount = evidence.BlockingRouters, evidence.BlockingRouterCount
+			evidence.BlockingRouters, evidence.BlockingRouterCount, evidence.SilentCount = nil, 0, 0
 		}
 		h.ApplyEvidence(gate, evidence, h.now)
 	}

@@ -21,7 +21,7 @@ func TestStageGateStopsWaitingForTheFallbackOnceTheRouterHasNoUsableKey(t *testi
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
-			h.blockedEvidence = createHoldoutEvidence()
+			h.blockedEvidence = createBlockingRouterEvidence()
 			h.blockedEvidence.ProtectedCount = 0
 			id := h.holdInPhase(api.PhaseStage)
 			h.runFor(3*testCycle, testCycle/10)

@@ -260,15 +260,15 @@ func (m *Machine) listKeyEntries(l *Ledger) (entries []ledger.Entry) {
 			}
 			addEntry(entry)
 		}
-		if entry, isOvertaken := key.describeOvertakenRevocation(&recorded); isOvertaken {
+		if entry, isSuperseded := key.describeSupersededRevocation(&recorded); isSuperseded {
 			addEntry(entry)
 		}
 	}
 	return entries
 }
 
-// describeOvertakenRevocation returns the key's emergency revocation if the ledger has only a later one by the federation.
-func (k *Key) describeOvertakenRevocation(recorded *ledger.Key) (entry ledger.Entry, isOvertaken bool) {
+// describeSupersededRevocation returns the key's emergency revocation if the ledger has only a later one by the federation.
+func (k *Key) describeSupersededRevocation(recorded *ledger.Key) (entry ledger.Entry, isSuperseded bool) {
 	// With the recorded actor, RevokedBy is a copy of the ledger's decision, or its source.
 	if recorded.Cause != ledger.CauseFederation || !k.RevokedBy.isKnownEmergency() || k.RevokedBy.Actor == recorded.Revocation.Actor {
 		return entry, false

@@ -56,7 +56,7 @@ type Machine struct {
 	recovered   bool
 	recoveredAt time.Time
 	contact     routerContact
-	// confirmedPosition is that of the last standby whose stage gate had no holdout.
+	// confirmedPosition is that of the last standby whose stage gate had no blocking router.
 	confirmedPosition model.Position
 	// hasIssueFailed means that the last attempt to create a standby failed.
 	hasIssueFailed    bool
@@ -77,7 +77,7 @@ type Machine struct {
 
 // NewMachine returns a machine that resumes from state, which may be empty or outdated.
 // It changes nothing until Recover is called. generateID returns non-zero values that never
-// repeat, across restarts and restores too; they identify waves and rollovers.
+// repeat, across restarts and restores too; they identify probe rounds and rollovers.
 func NewMachine(routerName string, state State, policy Policy, generateID func() uint64) *Machine {
 	for _, r := range state.Rollovers {
 		r.loaded = true

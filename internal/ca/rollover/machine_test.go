@@ -35,7 +35,7 @@ func TestScheduledRolloverEvents(t *testing.T) {
 	}
 }
 
-func TestDrainNeedsAQuiescentWaveAfterAZeroWave(t *testing.T) {
+func TestDrainNeedsAQuiescentProbeRoundAfterAZeroProbeRound(t *testing.T) {
 	h := newHarness(t)
 	id := h.holdInPhase(api.PhaseDrain)
 	var previous api.GateQuery
@@ -43,8 +43,8 @@ func TestDrainNeedsAQuiescentWaveAfterAZeroWave(t *testing.T) {
 		h.checkPhase(id, api.PhaseDrain)
 		h.ApplyEvidence(previous, api.GateEvidence{Quiescent: true}, h.now) // An outdated answer changes nothing.
 		gate := h.ListGates(h.now)[0]
-		if gate.Probe.PreviousWave != previous.Probe.Wave {
-			t.Fatalf("PreviousWave is %d, expected %d", gate.Probe.PreviousWave, previous.Probe.Wave)
+		if gate.Probe.PreviousProbeRound != previous.Probe.ProbeRound {
+			t.Fatalf("PreviousWave is %d, expected %d", gate.Probe.PreviousProbeRound, previous.Probe.ProbeRound)
 		}
 		h.ApplyEvidence(gate, api.GateEvidence{Quiescent: quiescent}, h.now)
 		h.Advance(h.now)
@@ -77,7 +77,7 @@ func TestDrainOfADecommissionedRouterIsOverriddenAfter144Cycles(t *testing.T) {
 	require.True(t, h.GetRollover(id, h.now).Overridden)
 }
 
-func TestDependentHoldoutIsNamedAndOverridden144CyclesBeforeTheExpiry(t *testing.T) {
+func TestDependentBlockingRouterIsNamedAndOverridden144CyclesBeforeTheExpiry(t *testing.T) {
 	h := newHarness(t)
 	h.Policy.Frozen = true
 	h.runFor(80*day, day)
@@ -85,8 +85,8 @@ func TestDependentHoldoutIsNamedAndOverridden144CyclesBeforeTheExpiry(t *testing
 	id := h.holdInPhase(api.PhaseDrain)
 	h.runFor(overrideAt.Sub(h.now)-time.Second, testCycle/2)
 	held := h.FindHeldRollover(h.now)
-	require.Equal(t, "r9", held.Holdouts[0].Router)
-	require.WithinDuration(t, h.now.Add(time.Second), held.Holdouts[0].WaitEndsAt, time.Millisecond)
+	require.Equal(t, "r9", held.BlockingRouters[0].Router)
+	require.WithinDuration(t, h.now.Add(time.Second), held.BlockingRouters[0].WaitEndsAt, time.Millisecond)
 	h.runFor(2*time.Second, testCycle)
 	h.checkPhase(id, api.PhaseDone)
 	require.Equal(t, 1, h.countEvents(api.EventGateOverridden))
@@ -188,14 +188,14 @@ func TestEmergencyWaitsForItsGatesUntilTheirDeadlines(t *testing.T) {
 	}
 }
 
-func TestHoldoutDelaysAnEmergencyPurgeByAtMostTwoCycles(t *testing.T) {
+func TestBlockingRouterDelaysAnEmergencyPurgeByAtMostTwoCycles(t *testing.T) {
 	h := newHarness(t)
 	h.blockedPhase = api.PhasePurge
 	id := h.startRequest(api.RolloverRequest{Emergency: true, Quarantine: true})
 	h.runFor(2*testCycle-time.Second, time.Second)
 	h.checkPhase(id, api.PhasePurge)
 	h.runFor(2*time.Second, time.Second)
-	if result := h.GetRollover(id, h.now); result.Phase != api.PhaseDone || result.HoldoutCount != 1 {
+	if result := h.GetRollover(id, h.now); result.Phase != api.PhaseDone || result.BlockingRouterCount != 1 {
 		t.Errorf("the result is %+v, expected phase done with 1 holdout", result)
 	}
 }

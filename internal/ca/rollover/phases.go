@@ -315,8 +315,8 @@ func (m *Machine) advancePurge(r *Rollover, now time.Time) {
 
 // finishPurge records who may still use the revoked keys, which includes the routers that the gate has skipped.
 func (m *Machine) finishPurge(r *Rollover, now time.Time) {
-	r.Holdouts = selectStoredRouters(slices.Concat(r.evidence.Holdouts, r.evidence.Skipped))
-	r.HoldoutCount = r.evidence.HoldoutCount + r.evidence.SkippedCount
+	r.BlockingRouters = selectStoredRouters(slices.Concat(r.evidence.BlockingRouters, r.evidence.Skipped))
+	r.BlockingRouterCount = r.evidence.BlockingRouterCount + r.evidence.SkippedCount
 	r.SignerNotStopped = m.isSignerNotStopped(r)
 	m.finishRollover(r, api.PhaseDone, now)
 }

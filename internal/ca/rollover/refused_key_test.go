@@ -10,7 +10,7 @@ import (
 
 func TestEmergencyRevokesAlthoughTheRepositoryRefusesItsNewKey(t *testing.T) {
 	h := newHarness(t)
-	stolen := h.FindKey(h.router.SigningSKI)
+	compromised := h.FindKey(h.router.SigningSKI)
 	h.blockedPhase = api.PhasePublish
 	id := h.startRequest(api.RolloverRequest{Emergency: true, AllKeys: true})
 	h.ObservePublicationRefusal(h.now)
@@ -19,6 +19,6 @@ func TestEmergencyRevokesAlthoughTheRepositoryRefusesItsNewKey(t *testing.T) {
 
 	h.ObservePublicationRefusal(h.now)
 	h.runSteps()
-	require.EqualValues(t, api.KeyRevoked, stolen.State)
+	require.EqualValues(t, api.KeyRevoked, compromised.State)
 	require.Equal(t, api.SwitchTimeout, h.GetRollover(id, h.now).SwitchResult)
 }

@@ -12,7 +12,7 @@ func TestRepeatedEmergencyWaitsForPurgeOfRevokedKey(t *testing.T) {
 	for name, isQuarantine := range map[string]bool{"quarantine": true, "unreachable router": false} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
-			stolenSKI := h.router.SigningSKI
+			compromisedSKI := h.router.SigningSKI
 			h.blockedPhase, h.unreachable = api.PhasePurge, !isQuarantine
 			runEmergency := func() string {
 				id := h.startRequest(api.RolloverRequest{Emergency: true, Quarantine: isQuarantine})
@@ -22,11 +22,11 @@ func TestRepeatedEmergencyWaitsForPurgeOfRevokedKey(t *testing.T) {
 			h.checkPhase(runEmergency(), api.PhasePurge)
 			id := runEmergency()
 			h.checkPhase(id, api.PhasePurge)
-			require.Equal(t, h.FindKey(stolenSKI).Position, h.findRollover(id).RevocationPosition)
+			require.Equal(t, h.FindKey(compromisedSKI).Position, h.findRollover(id).RevocationPosition)
 
 			h.runFor(h.Policy.Cycle.FreshnessLimit(), testCycle)
 			h.checkPhase(id, api.PhaseDone)
-			require.Equal(t, 1, h.GetRollover(id, h.now).HoldoutCount)
+			require.Equal(t, 1, h.GetRollover(id, h.now).BlockingRouterCount)
 			h.checkPhase(runEmergency(), api.PhaseDone) // Every view that has the key is stale by now.
 		})
 	}

@@ -37,7 +37,7 @@ type simulatedRouter struct {
 	view            *simulatedView
 	inputs, outputs []*simulatedLink
 	probes          []api.Probe
-	// seenCounts counts the updates received per key; seenAtZero holds that count at each wave's first zero answer.
+	// seenCounts counts the updates received per key; seenAtZero holds that count at each probe round's first zero answer.
 	seenCounts            map[model.SKI]int
 	seenAtZero            map[uint64]int
 	incarnation, sequence uint64
@@ -165,12 +165,12 @@ func (s *simulation) exchangeReport(router *simulatedRouter) {
 		Position: router.view.position, Fresh: true, Details: router.details,
 	}
 	for _, probe := range router.probes {
-		answer := api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: s.countDependentRoutes(router, probe.Key.SKI)}
+		answer := api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, RouteCount: s.countDependentRoutes(router, probe.Key.SKI)}
 		seenCount := router.seenCounts[probe.Key.SKI]
-		if _, answered := router.seenAtZero[probe.Wave]; !answered && answer.RouteCount == 0 {
-			router.seenAtZero[probe.Wave] = seenCount
+		if _, answered := router.seenAtZero[probe.ProbeRound]; !answered && answer.RouteCount == 0 {
+			router.seenAtZero[probe.ProbeRound] = seenCount
 		}
-		previousCount, answered := router.seenAtZero[probe.PreviousWave]
+		previousCount, answered := router.seenAtZero[probe.PreviousProbeRound]
 		answer.Quiescent = answered && previousCount == seenCount
 		message.Answers = append(message.Answers, answer)
 	}

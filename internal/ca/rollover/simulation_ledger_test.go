@@ -169,7 +169,7 @@ func (s *simulation) appendEntries(writer ledger.Writer, entries ...ledger.Entry
 	}
 }
 
-// isRefusedByLedger reports whether keys has a new certificate for a revoked key, as when the entry has overtaken the publication.
+// isRefusedByLedger reports whether keys has a new certificate for a revoked key, as when the entry has superseded the publication.
 func (s *simulation) isRefusedByLedger(keys []*Key) bool {
 	return s.ledger != nil && slices.ContainsFunc(keys, func(key *Key) bool {
 		return key.isUnrevoked() && !s.repository.hasKey(key.SKI) && !s.repository.revoked[key.Serial] &&

@@ -18,7 +18,7 @@ func (h *harness) checkDrainAllowsFallback(ski model.SKI, expected bool) {
 	require.Equal(h.t, expected, gates[index].AllowsFallback)
 }
 
-func TestHeldDrainNamesItsHoldoutAndAllowsTheFallbackOnlyOnRequest(t *testing.T) {
+func TestHeldDrainNamesItsBlockingRouterAndAllowsTheFallbackOnlyOnRequest(t *testing.T) {
 	for _, cycleCount := range []int{4, 150} { // After 144 cycles, a request is no longer queued.
 		h := newHarness(t)
 		ski := h.router.SigningSKI
@@ -33,7 +33,7 @@ func TestHeldDrainNamesItsHoldoutAndAllowsTheFallbackOnlyOnRequest(t *testing.T)
 	}
 }
 
-func TestDrainOfAKeyThatMayBeStolenAllowsTheFallback(t *testing.T) {
+func TestDrainOfAKeyThatMayBeCompromisedAllowsTheFallback(t *testing.T) {
 	h := newHarness(t)
 	ski := h.router.SigningSKI
 	h.holdInPhase(api.PhaseDrain)

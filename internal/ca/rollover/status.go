@@ -52,7 +52,7 @@ func (m *Machine) describeRollover(r *Rollover, now time.Time) *api.Rollover {
 	wait := m.describeWait(r, now)
 	status.WaitCause, status.WaitReason, status.Deadline = wait.cause, wait.reason, wait.deadline
 	status.TotalSeconds = now.Sub(r.StartedAt).Seconds()
-	status.HoldoutCount = r.evidence.HoldoutCount
+	status.BlockingRouterCount = r.evidence.BlockingRouterCount
 	status.SignerNotStopped = m.isSignerNotStopped(r)
 	if wait.cause == api.WaitNonReporting {
 		status.NonReporting = r.evidence.NonReporting
@@ -60,11 +60,11 @@ func (m *Machine) describeRollover(r *Rollover, now time.Time) *api.Rollover {
 	if r.evidence.SkippedCount > 0 {
 		status.Skipped, status.SkippedCount = r.evidence.Skipped, r.evidence.SkippedCount
 	}
-	for _, holdout := range r.evidence.Holdouts {
-		if holdout.WaitEndsAt.IsZero() || !wait.deadline.IsZero() && holdout.WaitEndsAt.After(wait.deadline) {
-			holdout.WaitEndsAt = wait.deadline
+	for _, blockingRouter := range r.evidence.BlockingRouters {
+		if blockingRouter.WaitEndsAt.IsZero() || !wait.deadline.IsZero() && blockingRouter.WaitEndsAt.After(wait.deadline) {
+			blockingRouter.WaitEndsAt = wait.deadline
 		}
-		status.Holdouts = append(status.Holdouts, holdout)
+		status.BlockingRouters = append(status.BlockingRouters, blockingRouter)
 	}
 	return &status
 }
@@ -122,7 +122,7 @@ func (m *Machine) findSigningKey() *Key {
 
 // FindHeldRollover returns a rollover that has been in its phase for three cycles and is not about
 // to leave it, or nil. It ignores waits for an earlier rollover and for the operator of an external router.
-// Its WaitReason names the first holdouts.
+// Its WaitReason names the first blocking routers.
 func (m *Machine) FindHeldRollover(now time.Time) *api.Rollover {
 	for _, r := range m.Rollovers {
 		if r.IsFinished() || r.Phase == api.PhaseQueued || now.Sub(r.PhaseStartedAt) < m.Policy.Cycle.GateAlarmDelay() {
@@ -131,8 +131,8 @@ func (m *Machine) FindHeldRollover(now time.Time) *api.Rollover {
 		status := m.describeRollover(r, now)
 		if !status.NeedsOperator() && (status.Deadline.IsZero() || status.Deadline.Sub(now) > m.Policy.Cycle.PollInterval() ||
 			r.evidence.DependentCount > 0) {
-			if status.WaitCause == api.WaitHoldouts && len(status.Holdouts) > 0 {
-				status.WaitReason += ": " + joinRouterNames(status.Holdouts)
+			if status.WaitCause == api.WaitBlockingRouters && len(status.BlockingRouters) > 0 {
+				status.WaitReason += ": " + joinRouterNames(status.BlockingRouters)
 			}
 			return status
 		}

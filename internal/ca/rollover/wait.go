@@ -99,7 +99,7 @@ func (m *Machine) describeStageGateWait(r *Rollover, standby *Key, now time.Time
 	case !m.awaitsWholeIsland(r):
 	case result.cause == api.WaitNonReporting:
 		result.deadline = m.computeStageDeadline(standby)
-	case result.cause == api.WaitHoldouts && evidence.HoldoutCount > 0 && evidence.SilentCount == evidence.HoldoutCount:
+	case result.cause == api.WaitBlockingRouters && evidence.BlockingRouterCount > 0 && evidence.SilentCount == evidence.BlockingRouterCount:
 		result.deadline = clock.SelectEarlier(result.deadline, m.computeViewExpiry(standby))
 	case !m.isStalled(r.PhaseStartedAt, now):
 		result.deadline = time.Time{}
@@ -114,7 +114,7 @@ func (m *Machine) isStalled(progressAt, now time.Time) bool {
 }
 
 // joinRouterNames names the first few routers.
-func joinRouterNames(routers []api.Holdout) string {
+func joinRouterNames(routers []api.BlockingRouter) string {
 	var names []string
 	for _, router := range selectStoredRouters(routers) {
 		names = append(names, fmt.Sprintf("%s of AS%d", router.Router, router.ASN))
@@ -132,7 +132,7 @@ func (m *Machine) describeDrainWait(r *Rollover, now time.Time) wait {
 		result.deadline, _ = m.computeEmergencyDrainDeadline(r)
 	case result.cause == api.WaitNonReporting:
 		result.deadline = m.computeFixedWaitEnd(r)
-	case result.cause == api.WaitHoldouts && (r.evidence.DependentCount == 0 || m.isStalled(r.progressAt, now)):
+	case result.cause == api.WaitBlockingRouters && (r.evidence.DependentCount == 0 || m.isStalled(r.progressAt, now)):
 		for _, key := range m.listRetiringKeys(r) {
 			if key.isRetired() {
 				result.deadline = clock.SelectLater(result.deadline, m.estimateDrainEnd(r, key))
@@ -142,13 +142,13 @@ func (m *Machine) describeDrainWait(r *Rollover, now time.Time) wait {
 	return result
 }
 
-// estimateDrainEnd returns when the holdouts of key's scheduled drain stop holding it, or zero.
+// estimateDrainEnd returns when the blocking routers of key's scheduled drain stop holding it, or zero.
 func (m *Machine) estimateDrainEnd(r *Rollover, key *Key) (end time.Time) {
 	evidence := key.drain.evidence
 	if evidence.HasMajorityAnswered() {
 		end, _ = m.computeDrainDeadline(r, key)
 	}
-	if evidence.HoldoutCount > 0 && evidence.SilentCount == evidence.HoldoutCount {
+	if evidence.BlockingRouterCount > 0 && evidence.SilentCount == evidence.BlockingRouterCount {
 		skippedAt := clock.SelectLater(r.evidenceAt.Add(evidence.SilentWait), m.computeFixedWaitEnd(r))
 		end = clock.SelectEarliestSet(end, skippedAt)
 	}
@@ -159,21 +159,21 @@ func (m *Machine) estimateDrainEnd(r *Rollover, key *Key) (end time.Time) {
 func (m *Machine) describeGateWait(r *Rollover, condition string, deadline, now time.Time) wait {
 	switch evidence := r.evidence; {
 	case r.evidenceAt.IsZero() && now.Sub(r.PhaseStartedAt) < min(maxEvidenceDelay, time.Duration(m.Policy.Cycle)/2):
-		return wait{cause: api.WaitHoldouts, reason: "the routers have not yet " + condition, deadline: deadline}
+		return wait{cause: api.WaitBlockingRouters, reason: "the routers have not yet " + condition, deadline: deadline}
 	case now.Sub(r.evidenceAt) > time.Duration(m.Policy.Cycle)/2:
 		return wait{api.WaitRepository, "the repository has not sent the routers' reports", deadline}
 	case evidence.IsMajoritySilent():
 		reason := fmt.Sprintf("%d of %d routers are silent; check the caches and their connections to the repository",
 			evidence.EnrolledCount-evidence.ReportedCount, evidence.EnrolledCount)
 		return wait{api.WaitMajoritySilent, reason, deadline}
-	case evidence.HoldoutCount > 0:
-		reason := fmt.Sprintf("%d of %d routers have not %s", evidence.HoldoutCount, evidence.EnrolledCount, condition)
-		return wait{api.WaitHoldouts, reason, deadline}
+	case evidence.BlockingRouterCount > 0:
+		reason := fmt.Sprintf("%d of %d routers have not %s", evidence.BlockingRouterCount, evidence.EnrolledCount, condition)
+		return wait{api.WaitBlockingRouters, reason, deadline}
 	case evidence.NonReportingCount > 0:
 		reason := fmt.Sprintf("fixed wait for routers that cannot report (%d)", evidence.NonReportingCount)
 		return wait{api.WaitNonReporting, reason, deadline}
 	case r.Phase == api.PhaseStage:
-		return wait{api.WaitHoldouts, "silent routers have not confirmed the new key", deadline}
+		return wait{api.WaitBlockingRouters, "silent routers have not confirmed the new key", deadline}
 	}
-	return wait{api.WaitHoldouts, "the routers have not answered the confirming wave", deadline}
+	return wait{api.WaitBlockingRouters, "the routers have not answered the confirming wave", deadline}
 }

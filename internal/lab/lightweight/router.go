@@ -145,9 +145,9 @@ func (r *reportingRouter) updateState(change func()) {
 		probes = sortedset.Union(probes, session.probes, rtr.CompareProbes)
 	}
 	for _, probe := range probes {
-		next.Answers = append(next.Answers, api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, Quiescent: true})
+		next.Answers = append(next.Answers, api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, Quiescent: true})
 	}
-	isUrgent := next.Position != r.report.Position || api.NewEmergencyWaves(probes).HasNewZeroAnswer(r.report.Answers, next.Answers)
+	isUrgent := next.Position != r.report.Position || api.NewEmergencyProbeRounds(probes).HasNewZeroAnswer(r.report.Answers, next.Answers)
 	r.report = next
 	for _, session := range r.sessions {
 		session.client.SetReport(&next)

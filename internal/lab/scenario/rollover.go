@@ -75,7 +75,8 @@ func (r *runner) runRollover(ctx context.Context, e *eventRun, cas []*inventory.
 			return err
 		})
 		if err != nil {
-			return fmt.Errorf("the rollover of %s did not leave phase %s (holdouts %v): %w", request.Router, rollover.Phase, rollover.Holdouts, err)
+			return fmt.Errorf("the rollover of %s did not leave phase %s (holdouts %v): %w", request.Router, rollover.Phase,
+				rollover.BlockingRouters, err)
 		}
 	}
 	return nil

@@ -25,8 +25,8 @@ type Risk struct {
 	Code   string `json:"code"`
 	Reason string `json:"reason"`
 	// Routers names the first few of RouterCount routers.
-	Routers     []Holdout `json:"routers,omitempty"`
-	RouterCount int       `json:"router_count,omitempty"`
+	Routers     []BlockingRouter `json:"routers,omitempty"`
+	RouterCount int              `json:"router_count,omitempty"`
 }
 
 // DryRun predicts a rollover from the current reports of the routers of the signer's island.
@@ -61,16 +61,16 @@ type Survey struct {
 	// ResignSeconds is the longest time that one router needs to replace its routes.
 	ResignSeconds float64 `json:"resign_seconds,omitempty"`
 	// CutOffCount counts the routers that are silent or lack a fresh view; CutOff names the first few.
-	CutOffCount int       `json:"cut_off_count,omitempty"`
-	CutOff      []Holdout `json:"cut_off,omitempty"`
+	CutOffCount int              `json:"cut_off_count,omitempty"`
+	CutOff      []BlockingRouter `json:"cut_off,omitempty"`
 	// SilentCount counts those of them that do not report. DrainWait is how long a drain would wait for those.
 	SilentCount int           `json:"silent_count,omitempty"`
 	DrainWait   time.Duration `json:"drain_wait_ns,omitempty"`
 	// PurgeWait is how long an emergency's purge would wait for the silent routers of the federation.
 	PurgeWait time.Duration `json:"purge_wait_ns,omitempty"`
 	// StalledCount counts the routers whose output a peer with routes under the keys does not consume; Stalled names the first few.
-	StalledCount int       `json:"stalled_count,omitempty"`
-	Stalled      []Holdout `json:"stalled,omitempty"`
+	StalledCount int              `json:"stalled_count,omitempty"`
+	Stalled      []BlockingRouter `json:"stalled,omitempty"`
 	// IsPending means that further answers are due.
 	IsPending bool `json:"pending,omitempty"`
 }

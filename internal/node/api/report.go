@@ -6,13 +6,13 @@ import (
 	"pathseal.example/pathseal/internal/model"
 )
 
-// Probe asks each router of an island whether it still depends on a key. It is one wave of a drain gate.
+// Probe asks each router of an island whether it still depends on a key. It is one probe round of a drain gate.
 type Probe struct {
 	Key model.KeyID `json:"key"`
-	// Wave identifies this wave. A CA never reuses a value, even after a restore.
-	Wave uint64 `json:"wave"`
-	// PreviousWave is the wave that this one follows, or 0 for a first wave.
-	PreviousWave uint64 `json:"previous_wave,omitempty"`
+	// ProbeRound identifies this probe round. A CA never reuses a value, even after a restore.
+	ProbeRound uint64 `json:"wave"`
+	// PreviousProbeRound is the probe round that this one follows, or 0 for a first probe round.
+	PreviousProbeRound uint64 `json:"previous_wave,omitempty"`
 	// Emergency asks routers to send the re-signs that replace Key before other re-signs.
 	Emergency bool `json:"emergency,omitempty"`
 	// KeepsSignatures means that the gate lacks GateQuery.AllowsFallback, so routers count a stalled peer's routes. The leader sets it.
@@ -30,15 +30,15 @@ type ProbeList struct {
 
 // ProbeAnswer is a router's latest answer to a Probe. Before each zero answer the router processes
 // the BGP input that it has received and waits until its peers have consumed its output under the key.
-// It answers the same wave again when RouteCount changes.
+// It answers the same probe round again when RouteCount changes.
 type ProbeAnswer struct {
-	Key  model.KeyID `json:"key"`
-	Wave uint64      `json:"wave"`
+	Key        model.KeyID `json:"key"`
+	ProbeRound uint64      `json:"wave"`
 	// RouteCount counts usable received routes, and advertisements of the key's owner, that depend on Key.
 	RouteCount int `json:"route_count,omitempty"`
-	// Quiescent means that the router answered PreviousWave with zero and has not seen Key since, or has never seen it.
+	// Quiescent means that the router answered PreviousProbeRound with zero and has not seen Key since, or has never seen it.
 	// With a RouteCount, it means that its peers have consumed its output under Key, to which it has added nothing since
-	// any such answer to PreviousWave.
+	// any such answer to PreviousProbeRound.
 	// For a probe with CountOnly, it means that each peer that was sent Key has consumed the router's output.
 	Quiescent bool `json:"quiescent,omitempty"`
 }
@@ -60,7 +60,7 @@ type RouterReport struct {
 	Details *RouterDetails `json:"details,omitempty"`
 }
 
-// Values of Holdout.Cause.
+// Values of BlockingRouter.Cause.
 const (
 	CauseSilent     = "silent"      // no report arrives: the router is down, paused or cut off from its caches
 	CauseNoView     = "no_view"     // the router reports that it has no view
@@ -68,7 +68,7 @@ const (
 	CauseStaleView  = "stale_view"  // its view is stale
 	CauseNewerEpoch = "newer_epoch" // its view is from a later epoch, which may lack the publication
 	CauseDegraded   = "degraded"    // its cache could not validate the publication point
-	CauseNoAnswer   = "no_answer"   // it reports, but has not completed the BGP barriers of this wave
+	CauseNoAnswer   = "no_answer"   // it reports, but has not completed the BGP barriers of this probe round
 	CauseDependent  = "dependent"   // it reports usable routes under the key
 
 	CauseCachesSilent = "caches_silent"  // no report arrives, and none of the router's caches reaches the repository
@@ -79,8 +79,8 @@ const (
 	CauseNoRTRSession = "no_rtr_session" // it is an external router without a session at a cache
 )
 
-// Holdout is a router that keeps a gate closed, or that a gate has skipped.
-type Holdout struct {
+// BlockingRouter is a router that keeps a gate closed, or that a gate has skipped.
+type BlockingRouter struct {
 	ASN    uint32 `json:"asn"`
 	Router string `json:"router"`
 	// Cause is a stable code. Reason describes it, and NextStep tells an operator what to check.

@@ -60,7 +60,7 @@ const (
 	WaitEarlierRollover = "earlier_rollover"
 	WaitRepository      = "repository" // the repository has not acknowledged a write or sent evidence
 	WaitRouter          = "router"     // the router does not answer, or has not switched
-	WaitHoldouts        = "holdouts"
+	WaitBlockingRouters = "holdouts"
 	WaitNonReporting    = "non_reporting" // the fixed wait in an island of unknown extent
 	WaitMajoritySilent  = "majority_silent"
 	WaitKeyRequest      = "key_request"  // an external router's next key must be enrolled
@@ -140,18 +140,18 @@ type Rollover struct {
 	Deadline time.Time `json:"deadline,omitzero"`
 	// Drain is live in the drain phase, and afterwards its last value. It is nil before the first report.
 	Drain *DrainProgress `json:"drain,omitempty"`
-	// Holdouts and Skipped name the first few routers of the current gate. In a finished rollover,
-	// Holdouts had not confirmed the revocation and may still use the old keys, and Skipped had not confirmed the re-sign.
-	Holdouts     []Holdout `json:"holdouts,omitempty"`
-	HoldoutCount int       `json:"holdout_count,omitempty"`
-	Skipped      []Holdout `json:"skipped,omitempty"`
-	SkippedCount int       `json:"skipped_count,omitempty"`
+	// BlockingRouters and Skipped name the first few routers of the current gate. In a finished rollover,
+	// BlockingRouters had not confirmed the revocation and may still use the old keys, and Skipped had not confirmed the re-sign.
+	BlockingRouters     []BlockingRouter `json:"holdouts,omitempty"`
+	BlockingRouterCount int              `json:"holdout_count,omitempty"`
+	Skipped             []BlockingRouter `json:"skipped,omitempty"`
+	SkippedCount        int              `json:"skipped_count,omitempty"`
 	// SignerNotStopped means that an emergency has revoked the router's key and could not tell the router, which may still sign with it.
 	SignerNotStopped bool `json:"signer_not_stopped,omitempty"`
 	// NonReportingCount is that of the latest GateEvidence. NonReporting names the first few routers that cause WaitNonReporting.
-	NonReportingCount int       `json:"non_reporting_count,omitempty"`
-	NonReporting      []Holdout `json:"non_reporting,omitempty"`
-	// Overridden means that a gate was opened in spite of holdouts.
+	NonReportingCount int              `json:"non_reporting_count,omitempty"`
+	NonReporting      []BlockingRouter `json:"non_reporting,omitempty"`
+	// Overridden means that a gate was opened in spite of blocking routers.
 	Overridden    bool    `json:"overridden,omitempty"`
 	StageSeconds  float64 `json:"stage_seconds"`
 	ResignSeconds float64 `json:"resign_seconds"`

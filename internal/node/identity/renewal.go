@@ -155,7 +155,7 @@ func (c *Credentials) VerifyRenewalRequest(request RenewalRequest) (Applicant, e
 }
 
 // RenewCertificate returns the PEM chain of a renewal that expires at expiresAt, or earlier with the authority's own certificate.
-// It refuses a certificate from another key: whoever has stolen a replaced root must not get one from its successor.
+// It refuses a certificate from another key: whoever has compromised a replaced root must not get one from its successor.
 func (a *Authority) RenewCertificate(applicant Applicant, expiresAt time.Time) ([]byte, error) {
 	if a.certificate == nil {
 		return nil, a.newUncertifiedError()

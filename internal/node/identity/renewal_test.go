@@ -30,20 +30,21 @@ func TestRevocationCoversARenewalByAHostThatDoesNotKnowIt(t *testing.T) {
 		root := testutil.Must(NewRoot())
 		member := testutil.Must(root.CreateMember(64500))
 		outdated := *member
-		stolen, peer := testutil.Must(member.IssueCredentials(RoleOperator, "anna")), testutil.Must(member.IssueCredentials(RoleRouter, "r1"))
+		compromised := testutil.Must(member.IssueCredentials(RoleOperator, "anna"))
+		peer := testutil.Must(member.IssueCredentials(RoleRouter, "r1"))
 		time.Sleep(250 * 24 * time.Hour)
 		require.NoError(t, member.RevokeLeaves(RoleOperator, "anna"))
-		assert.ErrorContains(t, renewCredentials(member, stolen), "is revoked")
+		assert.ErrorContains(t, renewCredentials(member, compromised), "is revoked")
 
 		// The revocation stays unpublished for months, during which the other host renews.
 		for range 3 {
 			time.Sleep(60 * 24 * time.Hour)
-			require.NoError(t, renewCredentials(&outdated, stolen))
+			require.NoError(t, renewCredentials(&outdated, compromised))
 		}
 		require.NoError(t, peer.ApplyTrustUpdate(member.ExportTrustUpdate()))
-		for ; !stolen.GetSchedule().IsExpired(); time.Sleep(24 * time.Hour) {
+		for ; !compromised.GetSchedule().IsExpired(); time.Sleep(24 * time.Hour) {
 			require.NoError(t, peer.mergeUpdate(nil)) // It drops the entries that are too old.
-			require.ErrorContains(t, peer.getMaterial().checkRevocation(stolen.getMaterial().chain), "is revoked")
+			require.ErrorContains(t, peer.getMaterial().checkRevocation(compromised.getMaterial().chain), "is revoked")
 		}
 	})
 }

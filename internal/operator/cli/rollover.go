@@ -119,8 +119,9 @@ func addStatusDetails(output *textOutput, status api.RolloverStatus) {
 		output.addLine("%s: the request is not durable yet: the repository has not acknowledged it", status.Router)
 	}
 	output.addLine("%s: %s: %s", status.Router, current.Phase, joinClauses(describeWait(*current), describeDeadline(current.Deadline)))
-	for _, holdout := range current.Holdouts {
-		output.addLine("  held by %s", joinClauses(describeRouter(holdout), holdout.NextStep, describeDeadline(holdout.WaitEndsAt)))
+	for _, blockingRouter := range current.BlockingRouters {
+		output.addLine("  held by %s", joinClauses(describeRouter(blockingRouter), blockingRouter.NextStep,
+			describeDeadline(blockingRouter.WaitEndsAt)))
 	}
 	for _, skipped := range current.Skipped {
 		output.addLine("  skipped %s", joinClauses(describeRouter(skipped), skipped.NextStep))
@@ -128,12 +129,12 @@ func addStatusDetails(output *textOutput, status api.RolloverStatus) {
 	if len(current.NonReporting) > 0 {
 		output.addLine("  %s", describeRouters("the island's extent is unknown because of", current.NonReporting, current.NonReportingCount))
 	}
-	if current.Phase == api.PhaseStage && current.HoldoutCount > 0 && !current.Emergency && !current.AllowFallback {
-		output.addLine("  %s", describeRouters("the switch waits for", current.Holdouts, current.HoldoutCount))
+	if current.Phase == api.PhaseStage && current.BlockingRouterCount > 0 && !current.Emergency && !current.AllowFallback {
+		output.addLine("  %s", describeRouters("the switch waits for", current.BlockingRouters, current.BlockingRouterCount))
 		output.addLine("  reconnect or stop them, or risk their routes with 'rollover start %s --allow-fallback'", status.Router)
 	}
-	if current.HoldoutCount > len(current.Holdouts) || current.SkippedCount > len(current.Skipped) {
-		output.addLine("  in total, %d routers hold the gate and %d are skipped", current.HoldoutCount, current.SkippedCount)
+	if current.BlockingRouterCount > len(current.BlockingRouters) || current.SkippedCount > len(current.Skipped) {
+		output.addLine("  in total, %d routers hold the gate and %d are skipped", current.BlockingRouterCount, current.SkippedCount)
 	}
 }
 

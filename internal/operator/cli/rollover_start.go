@@ -158,7 +158,7 @@ func runRollovers(command *cobra.Command, followers []*rolloverFollower, wait bo
 
 // rolloverFollower reports the progress of one rollover.
 type rolloverFollower struct {
-	// namedCount holdouts of namedPhase were the last to be printed.
+	// namedCount blocking routers of namedPhase were the last to be printed.
 	namedPhase string
 	namedCount int
 
@@ -266,7 +266,7 @@ func (f *rolloverFollower) followRollover(ctx context.Context, rollover api.Roll
 func (f *rolloverFollower) pollRollover(ctx context.Context, known api.Rollover) (latest api.Rollover, err error) {
 	pollContext, cancel := context.WithTimeout(ctx, rolloverPollTimeout)
 	defer cancel()
-	path := fmt.Sprintf("%s/%s?phase=%s&holdout_count=%d", api.PathRollovers, url.PathEscape(known.ID), known.Phase, known.HoldoutCount)
+	path := fmt.Sprintf("%s/%s?phase=%s&holdout_count=%d", api.PathRollovers, url.PathEscape(known.ID), known.Phase, known.BlockingRouterCount)
 	err = f.authority.Get(pollContext, path, &latest)
 	if httpapi.GetStatus(err) == http.StatusNotFound {
 		request := f.request
@@ -306,8 +306,8 @@ func (f *rolloverFollower) reportProgress(rollover api.Rollover) {
 	if rollover.Phase == api.PhasePurge {
 		notice = joinClauses("the old key is revoked", notice)
 	}
-	if rollover.HoldoutCount <= maxListedRouters {
-		details = joinClauses(describeRouters("held by", rollover.Holdouts, rollover.HoldoutCount), details)
+	if rollover.BlockingRouterCount <= maxListedRouters {
+		details = joinClauses(describeRouters("held by", rollover.BlockingRouters, rollover.BlockingRouterCount), details)
 	}
 	if notice != "" {
 		f.reportNotice(rollover, notice, details)
@@ -317,12 +317,12 @@ func (f *rolloverFollower) reportProgress(rollover api.Rollover) {
 // reportNotice limits the rate of the lines about a wait. details contains durations, so its change causes no line.
 func (f *rolloverFollower) reportNotice(rollover api.Rollover, notice, details string) {
 	// A short phase could otherwise end without ever naming the routers that held it.
-	count := rollover.HoldoutCount
-	hasNewHoldouts := count > 0 && count <= maxListedRouters && (f.namedPhase != rollover.Phase || count < f.namedCount)
-	if hasNewHoldouts {
+	count := rollover.BlockingRouterCount
+	hasNewBlockingRouters := count > 0 && count <= maxListedRouters && (f.namedPhase != rollover.Phase || count < f.namedCount)
+	if hasNewBlockingRouters {
 		f.namedPhase, f.namedCount = rollover.Phase, count
 	}
-	if elapsed := time.Since(f.printedAt); hasNewHoldouts || elapsed >= maxNoticeInterval || notice != f.notice &&
+	if elapsed := time.Since(f.printedAt); hasNewBlockingRouters || elapsed >= maxNoticeInterval || notice != f.notice &&
 		elapsed >= minNoticeInterval {
 		f.notice = notice
 		f.printLine(rollover, cmp.Or(rollover.Phase, api.PhaseQueued)+": "+joinClauses(notice, details))
@@ -359,8 +359,8 @@ func addRolloverResult(output *textOutput, rollover api.Rollover, hasWaited bool
 	if rollover.SkippedCount > 0 {
 		output.addLine("  %s", describeRouters("the drain was not confirmed by", rollover.Skipped, rollover.SkippedCount))
 	}
-	if rollover.HoldoutCount > 0 {
-		output.addLine("  %s", describeRouters("the revocation was not confirmed by", rollover.Holdouts, rollover.HoldoutCount))
+	if rollover.BlockingRouterCount > 0 {
+		output.addLine("  %s", describeRouters("the revocation was not confirmed by", rollover.BlockingRouters, rollover.BlockingRouterCount))
 	}
 	if rollover.Emergency && rollover.NonReportingCount > 0 {
 		output.addLine("  routers that cannot report (%d) may accept the old key for two more cycles", rollover.NonReportingCount)

@@ -33,7 +33,7 @@ func joinClauses(clauses ...string) string {
 }
 
 // describeRouters names the first few of count routers after prefix, or returns "" if there are none.
-func describeRouters(prefix string, routers []api.Holdout, count int) string {
+func describeRouters(prefix string, routers []api.BlockingRouter, count int) string {
 	var descriptions []string
 	for _, router := range routers[:min(maxListedRouters, len(routers))] {
 		descriptions = append(descriptions, describeRouter(router))
@@ -47,12 +47,12 @@ func describeRouters(prefix string, routers []api.Holdout, count int) string {
 	return prefix + " " + strings.Join(descriptions, ", ")
 }
 
-func describeRouter(router api.Holdout) string {
+func describeRouter(router api.BlockingRouter) string {
 	return fmt.Sprintf("%s of AS%d (%s)", router.Router, router.ASN, router.Reason)
 }
 
 func describeWait(rollover api.Rollover) string {
-	if drain := rollover.Drain; rollover.Phase == api.PhaseDrain && rollover.WaitCause == api.WaitHoldouts && drain != nil &&
+	if drain := rollover.Drain; rollover.Phase == api.PhaseDrain && rollover.WaitCause == api.WaitBlockingRouters && drain != nil &&
 		drain.RouteCount > 0 {
 		return fmt.Sprintf("%d of %d routes left, %.0f routes/s", drain.RouteCount, drain.PeakRouteCount, drain.RoutesPerSecond)
 	}

@@ -119,7 +119,7 @@ func newEmergencyEntry(member uint32, request ledger.Decision) *Entry {
 // isSeparateEmergency reports whether entry, the revocation of the compromised key, needs a row beside those of its router's rollovers.
 func isSeparateEmergency(key *ledger.Key, entry *Entry, rollovers []rollover, now time.Time) bool {
 	isExceeded := entry.computeDuration(now) > ledger.MaxEmergencyDuration
-	// If the publication has overtaken the CA's entry, CauseChangedAt is the time of the request.
+	// If the publication has superseded the CA's entry, CauseChangedAt is the time of the request.
 	revokedAt := cmp.Or(key.ReportedStolenAt, clock.SelectEarliestSet(key.Revocation.At, key.CauseChangedAt))
 	return key.Cause == ledger.CauseFederation || !slices.ContainsFunc(rollovers, func(r rollover) bool {
 		// A revocation that the rollover has recorded with its own suspicion can have an earlier time, or one from another clock.

@@ -95,7 +95,7 @@ func generateFederation() []Node {
 		if index < 50 {
 			key.Current = &api.Rollover{ID: name, Phase: api.PhaseDrain, Emergency: index == 49, StartedAt: now,
 				Deadline: now.Add(time.Hour), Drain: &api.DrainProgress{RouteCount: 12_000, PeakRouteCount: 48_000, RoutesPerSecond: 9000},
-				HoldoutCount: 1, Holdouts: []api.Holdout{{ASN: firstASN, Router: markupName, Reason: "no report"}}}
+				BlockingRouterCount: 1, BlockingRouters: []api.BlockingRouter{{ASN: firstASN, Router: markupName, Reason: "no report"}}}
 		}
 		authority.Keys = append(authority.Keys, key)
 	}

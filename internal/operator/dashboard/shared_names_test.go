@@ -28,9 +28,9 @@ func generateSharedNames() (nodes []Node) {
 		status := &api.RouterStatus{ASN: asn, BGPsec: true, SigningSKI: ski, View: api.ViewStatus{State: "fresh", AgeSeconds: 1}}
 		switch index {
 		case 0:
-			holdouts := []api.Holdout{{ASN: 64501, Router: "edge", Reason: "no report"}}
-			finished.Emergency, finished.Holdouts, finished.HoldoutCount = true, holdouts, 1
-			key.Current = &api.Rollover{ID: "next", Phase: api.PhaseStage, StartedAt: now, Holdouts: holdouts, HoldoutCount: 1}
+			blockingRouters := []api.BlockingRouter{{ASN: 64501, Router: "edge", Reason: "no report"}}
+			finished.Emergency, finished.BlockingRouters, finished.BlockingRouterCount = true, blockingRouters, 1
+			key.Current = &api.Rollover{ID: "next", Phase: api.PhaseStage, StartedAt: now, BlockingRouters: blockingRouters, BlockingRouterCount: 1}
 		case 1:
 			status.View = api.ViewStatus{State: "stale", AgeSeconds: 1500}
 		}

@@ -17,7 +17,7 @@ import (
 const maxVersionCount = 16
 
 // admitRequest returns the key that caller revokes with request, and the records that follow. The first is that key's.
-// The others are for its router's retired keys, which become stolen ones, and for the federation its copies under other ASNs.
+// The others are for its router's retired keys, which become compromised ones, and for the federation its copies under other ASNs.
 func admitRequest(
 	state *State, log *revocation.Log, caller identity.Identity, request revocation.Request, now time.Time,
 ) (key ledger.Key, records []*revocation.Record, err error) {

@@ -29,7 +29,7 @@ func (t *Tracker) AnswerCountProbes(ctx context.Context, probes []api.Probe, cou
 		checks[probe] = check
 		if check.isDone.Load() {
 			answers = append(answers,
-				api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: countRoutes(probe.Key), Quiescent: !check.isStalled.Load()})
+				api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, RouteCount: countRoutes(probe.Key), Quiescent: !check.isStalled.Load()})
 		}
 	}
 	t.outputChecks = checks

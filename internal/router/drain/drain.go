@@ -17,9 +17,9 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// maxRememberedWaves bounds the waves kept per key. Only the previous wave is ever asked about,
-// but caches may list different waves for a while.
-const maxRememberedWaves = 8
+// maxRememberedProbeRounds bounds the probe rounds kept per key. Only the previous probe round is ever asked about,
+// but caches may list different probe rounds for a while.
+const maxRememberedProbeRounds = 8
 
 // Parameters of ComputePause.
 const (
@@ -62,9 +62,9 @@ type Router interface {
 	MayHaveLostSession() bool
 }
 
-// waveState is the progress of one wave towards an answer of zero.
-type waveState struct {
-	wave uint64
+// probeRoundState is the progress of one probe round towards an answer of zero.
+type probeRoundState struct {
+	round uint64
 	// zeroRound is the round since which nothing has depended on the key, at storeCount, or 0.
 	zeroRound, storeCount uint64
 	// isInputConsumed means that input barriers started in zeroRound or later have passed.
@@ -75,17 +75,17 @@ type waveState struct {
 
 type keyState struct {
 	lastProbedAt time.Time
-	waves        []*waveState
+	rounds       []*probeRoundState
 	// dequeuedRound is the round since which no re-sign of the routes up to sendRound has been queued, or 0.
 	dequeuedRound, sendRound uint64
 	// areResignsConsumed means that output barriers started in dequeuedRound or later have passed.
-	// It outlasts the wave, so a peer that fails afterwards delays no answer.
+	// It outlasts the probe round, so a peer that fails afterwards delays no answer.
 	areResignsConsumed bool
 }
 
-func (k *keyState) findWave(wave uint64) *waveState {
-	if index := slices.IndexFunc(k.waves, func(state *waveState) bool { return state.wave == wave }); index >= 0 {
-		return k.waves[index]
+func (k *keyState) findProbeRound(round uint64) *probeRoundState {
+	if index := slices.IndexFunc(k.rounds, func(state *probeRoundState) bool { return state.round == round }); index >= 0 {
+		return k.rounds[index]
 	}
 	return nil
 }
@@ -131,32 +131,32 @@ func (t *Tracker) AnswerProbes(ctx context.Context, probes []api.Probe, now time
 
 func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, usage Usage) (answer api.ProbeAnswer, isReady bool) {
 	key := t.keys[probe.Key]
-	state := key.findWave(probe.Wave)
+	state := key.findProbeRound(probe.ProbeRound)
 	if state == nil {
-		state = &waveState{wave: probe.Wave}
-		key.waves = append(key.waves[max(len(key.waves)-maxRememberedWaves, 0):], state)
+		state = &probeRoundState{round: probe.ProbeRound}
+		key.rounds = append(key.rounds[max(len(key.rounds)-maxRememberedProbeRounds, 0):], state)
 	}
-	answer = api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: usage.RouteCount}
+	answer = api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, RouteCount: usage.RouteCount}
 	if usage.RouteCount > 0 {
 		state.zeroRound = 0
 	} else {
 		isInputConsumed, areResignsConsumed := t.checkInputConsumed(ctx, state, usage), t.checkResignsConsumed(ctx, probe.Key, usage)
-		if !isInputConsumed || usage.HasUnconsumedOutput || usage.HasPendingRoutes || !areResignsConsumed && probe.PreviousWave == 0 {
+		if !isInputConsumed || usage.HasUnconsumedOutput || usage.HasPendingRoutes || !areResignsConsumed && probe.PreviousProbeRound == 0 {
 			return answer, false
 		}
 		if !areResignsConsumed {
-			// A peer may still have a route. Without an answer, the next wave would await all the router's other peers too.
+			// A peer may still have a route. Without an answer, the next probe round would await all the router's other peers too.
 			answer.RouteCount = 1
 		}
 	}
 	current := activity{usage.StoreCount, usage.SendRound}
-	switch previous := key.findWave(probe.PreviousWave); {
-	case probe.PreviousWave == 0, usage.HasUnconsumedOutput:
+	switch previous := key.findProbeRound(probe.PreviousProbeRound); {
+	case probe.PreviousProbeRound == 0, usage.HasUnconsumedOutput:
 	case previous != nil && previous.firstActivity != nil:
 		answer.Quiescent = *previous.firstActivity == current
 	case answer.RouteCount > 0:
 		answer.Quiescent = previous != nil
-	default: // The router has joined the island since the previous wave, or had not finished it.
+	default: // The router has joined the island since the previous probe round, or had not finished it.
 		answer.Quiescent = current == activity{} && !t.router.MayHaveLostSession()
 	}
 	if state.firstActivity == nil && (answer.RouteCount == 0 || answer.Quiescent) {
@@ -165,8 +165,8 @@ func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, usage Usage)
 	return answer, true
 }
 
-// checkInputConsumed starts the input barriers that a router without routes under the key lacks for this wave.
-func (t *Tracker) checkInputConsumed(ctx context.Context, state *waveState, usage Usage) bool {
+// checkInputConsumed starts the input barriers that a router without routes under the key lacks for this probe round.
+func (t *Tracker) checkInputConsumed(ctx context.Context, state *probeRoundState, usage Usage) bool {
 	if state.zeroRound == 0 || state.storeCount != usage.StoreCount {
 		state.zeroRound, state.storeCount, state.isInputConsumed = t.barriers.round, usage.StoreCount, false
 	}

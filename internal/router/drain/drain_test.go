@@ -67,10 +67,10 @@ func TestJoinerIsQuiescentOnlyIfItCannotHaveForwardedTheKey(t *testing.T) {
 		}
 		close(router.consumed)
 		tracker := NewTracker(router, model.Cycle(time.Minute), make(chan struct{}, 1))
-		probes := []api.Probe{{Key: test.key, Wave: 2, PreviousWave: 1}}
+		probes := []api.Probe{{Key: test.key, ProbeRound: 2, PreviousProbeRound: 1}}
 		tracker.AnswerProbes(t.Context(), probes, time.Now())
 		tracker.WaitForBarriers()
-		expected := []api.ProbeAnswer{{Key: test.key, Wave: 2, Quiescent: test.expected}}
+		expected := []api.ProbeAnswer{{Key: test.key, ProbeRound: 2, Quiescent: test.expected}}
 		assert.Equal(t, expected, tracker.AnswerProbes(t.Context(), probes, time.Now()), name)
 	}
 }
@@ -85,13 +85,14 @@ func TestCountProbeShowsAStalledPeerThatWasSentTheKey(t *testing.T) {
 			tracker.WaitForBarriers()
 			return tracker.AnswerCountProbes(t.Context(), probes, countRoutes)
 		}
-		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 1, RouteCount: 7}, {Key: otherKey, Wave: 2, RouteCount: 7, Quiescent: true}},
-			answerProbes(api.Probe{Key: sentKey, Wave: 1}, api.Probe{Key: otherKey, Wave: 2}))
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, ProbeRound: 1, RouteCount: 7},
+			{Key: otherKey, ProbeRound: 2, RouteCount: 7, Quiescent: true}},
+			answerProbes(api.Probe{Key: sentKey, ProbeRound: 1}, api.Probe{Key: otherKey, ProbeRound: 2}))
 		close(router.consumed)
-		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 3, RouteCount: 7, Quiescent: true}},
-			answerProbes(api.Probe{Key: sentKey, Wave: 3}))
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, ProbeRound: 3, RouteCount: 7, Quiescent: true}},
+			answerProbes(api.Probe{Key: sentKey, ProbeRound: 3}))
 		router.probeError = context.DeadlineExceeded
-		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 4, RouteCount: 7}}, answerProbes(api.Probe{Key: sentKey, Wave: 4}),
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, ProbeRound: 4, RouteCount: 7}}, answerProbes(api.Probe{Key: sentKey, ProbeRound: 4}),
 			"the peer has stalled with no output outstanding")
 	})
 }
@@ -105,16 +106,17 @@ func TestAnswersFollowBarriersAndLateArrivals(t *testing.T) {
 			synctest.Wait()
 			return tracker.AnswerProbes(t.Context(), probes, time.Now())
 		}
-		probes := []api.Probe{{Key: sentKey, Wave: 1}, {Key: otherKey, Wave: 1}}
-		assert.Equal(t, []api.ProbeAnswer{{Key: otherKey, Wave: 1, RouteCount: 3}}, answerProbes(probes...))
+		probes := []api.Probe{{Key: sentKey, ProbeRound: 1}, {Key: otherKey, ProbeRound: 1}}
+		assert.Equal(t, []api.ProbeAnswer{{Key: otherKey, ProbeRound: 1, RouteCount: 3}}, answerProbes(probes...))
 		router.usages[otherKey] = Usage{RouteCount: 0, StoreCount: 3}
-		assert.Equal(t, []api.ProbeAnswer{{Key: otherKey, Wave: 1}}, answerProbes(probes...), "the stalled peer was never sent this key")
+		assert.Equal(t, []api.ProbeAnswer{{Key: otherKey, ProbeRound: 1}}, answerProbes(probes...), "the stalled peer was never sent this key")
 		close(router.consumed)
 		assert.Len(t, answerProbes(probes...), 2)
 
 		router.usages[otherKey] = Usage{RouteCount: 0, StoreCount: 4}
-		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 2, Quiescent: true}, {Key: otherKey, Wave: 2}},
-			answerProbes(api.Probe{Key: sentKey, Wave: 2, PreviousWave: 1}, api.Probe{Key: otherKey, Wave: 2, PreviousWave: 1}))
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, ProbeRound: 2, Quiescent: true}, {Key: otherKey, ProbeRound: 2}},
+			answerProbes(api.Probe{Key: sentKey, ProbeRound: 2, PreviousProbeRound: 1},
+				api.Probe{Key: otherKey, ProbeRound: 2, PreviousProbeRound: 1}))
 
 		time.Sleep(2 * time.Minute)
 		answerProbes()
@@ -127,22 +129,23 @@ func TestUnconsumedResignsHoldOnlyTheSenderAndOnlyOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		router := &fakeRouter{usages: map[model.KeyID]Usage{sentKey: {StoreCount: 3, SendRound: 1}}, consumed: make(chan struct{})}
 		tracker := NewTracker(router, model.Cycle(time.Minute), make(chan struct{}, 1))
-		answerWave := func(wave uint64) []api.ProbeAnswer {
-			probes := []api.Probe{{Key: sentKey, Wave: wave, PreviousWave: wave - 1}}
+		answerProbeRound := func(round uint64) []api.ProbeAnswer {
+			probes := []api.Probe{{Key: sentKey, ProbeRound: round, PreviousProbeRound: round - 1}}
 			tracker.AnswerProbes(t.Context(), probes, time.Now())
 			synctest.Wait()
 			return tracker.AnswerProbes(t.Context(), probes, time.Now())
 		}
-		assert.Empty(t, answerWave(1))
-		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 2, RouteCount: 1, Quiescent: true}}, answerWave(2))
+		assert.Empty(t, answerProbeRound(1))
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, ProbeRound: 2, RouteCount: 1, Quiescent: true}}, answerProbeRound(2))
 		close(router.consumed)
-		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 3, Quiescent: true}}, answerWave(3))
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, ProbeRound: 3, Quiescent: true}}, answerProbeRound(3))
 
 		router.consumed = make(chan struct{})
-		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 4, Quiescent: true}}, answerWave(4), "the peer stalls after the re-signs")
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, ProbeRound: 4, Quiescent: true}}, answerProbeRound(4),
+			"the peer stalls after the re-signs")
 		router.usages[sentKey] = Usage{StoreCount: 4, SendRound: 1}
-		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 5}}, answerWave(5), "the router stored the key and did not send it")
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, ProbeRound: 5}}, answerProbeRound(5), "the router stored the key and did not send it")
 		router.usages[sentKey] = Usage{StoreCount: 4, SendRound: 2}
-		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 6, RouteCount: 1}}, answerWave(6), "the peer was sent the key again")
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, ProbeRound: 6, RouteCount: 1}}, answerProbeRound(6), "the peer was sent the key again")
 	})
 }

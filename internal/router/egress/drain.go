@@ -18,8 +18,8 @@ type changeBarrier struct {
 	waits                        map[model.KeyID]barrierWait
 }
 
-// barrierWait ends with pass number passCount. It applies while the key has the same wave and rib.KeyUsage.StoreCount.
-type barrierWait struct{ wave, storeCount, passCount uint64 }
+// barrierWait ends with pass number passCount. It applies while the key has the same probe round and rib.KeyUsage.StoreCount.
+type barrierWait struct{ round, storeCount, passCount uint64 }
 
 // HasQueuedResigns reports whether a peer that was sent the probe's key may have routes under it whose re-signs, replacements
 // or withdrawals are still queued. No usable route may depend on the key. Options.KeyDrained is signalled once they are dequeued.
@@ -52,10 +52,10 @@ func (s *Sender) awaitResigns(isEmergency bool) (isQueued bool) {
 func (s *Sender) awaitChanges(probe api.Probe, storeCount uint64) (isQueued bool) {
 	barrier := &s.barrier
 	wait := barrier.waits[probe.Key]
-	if wait.wave != probe.Wave || wait.storeCount != storeCount {
+	if wait.round != probe.ProbeRound || wait.storeCount != storeCount {
 		// A pass that is in progress lacks the latest changes.
 		barrier.requiredCount = min(barrier.requiredCount+1, barrier.finishedCount+2)
-		wait = barrierWait{probe.Wave, storeCount, barrier.requiredCount}
+		wait = barrierWait{probe.ProbeRound, storeCount, barrier.requiredCount}
 		barrier.waits[probe.Key] = wait
 		if barrier.requiredCount == barrier.finishedCount+1 {
 			s.startBarrierPass()

@@ -247,9 +247,9 @@ func (b *batch) getSignedPath(entry *entry) bgpsec.Path {
 	return bgpsec.Path{Hops: hops, Signatures: b.signatures[entry.signatureOffset:][:len(hops)]}
 }
 
-// process validates and commits the entries, some of them later, and frees the batch.
+// processUpdates validates and commits the entries, some of them later, and frees the batch.
 // The caller holds the receiver's mutex.
-func (b *batch) process() {
+func (b *batch) processUpdates() {
 	r := b.receiver
 	r.countUpdates(b.messageCount)
 	b.firstSequence = r.deferred.allocateSequences(len(b.entries))

@@ -35,7 +35,7 @@ func (b *batch) commit(isDeferred, isBulk bool) {
 		r.pipeline.resignCount.Add(c.resignCount)
 		r.pipeline.resignSegmentCount.Add(c.resignSegmentCount)
 		exceedsLimit = c.isTableFull || r.exceedsPrefixLimit(&tx.ReadTx)
-		mustWait = !isDeferred && len(r.deferred.overtaken) > maxOvertakenCount
+		mustWait = !isDeferred && len(r.deferred.superseded) > maxSupersededCount
 	}
 	if isBulk { // A method value would move update and its variables to the heap.
 		r.table.UpdateBulk(b.cause, update)
@@ -58,14 +58,14 @@ func (c *committer) commitEntries(isDeferred bool) {
 	deferred := &c.receiver.deferred
 	overtakes := !isDeferred && !deferred.isEmpty()
 	if isDeferred {
-		deferred.forgetOvertakenBefore(c.firstSequence)
+		deferred.forgetSupersededBefore(c.firstSequence)
 	} else if !overtakes {
-		deferred.overtaken = nil
+		deferred.superseded = nil
 	}
 	for position := range c.entries {
 		entry := &c.entries[position]
 		sequence := c.firstSequence + uint64(position)
-		if isDeferred && deferred.isOvertaken(entry.prefix, sequence) {
+		if isDeferred && deferred.isSuperseded(entry.prefix, sequence) {
 			entry.isDeferred = false
 		}
 		if entry.isDeferred != isDeferred || len(c.resigns) > 0 && c.skipsResign(entry) {
@@ -73,7 +73,7 @@ func (c *committer) commitEntries(isDeferred bool) {
 		}
 		c.prefetchFrom(&c.tx.ReadTx, position, c.lastIndex+1)
 		if overtakes || c.hasDeferred && !isDeferred {
-			deferred.markOvertaken(entry.prefix, sequence)
+			deferred.markSuperseded(entry.prefix, sequence)
 		}
 		if !entry.hasIndex {
 			entry.index = c.lastIndex + 1

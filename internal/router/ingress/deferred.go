@@ -11,8 +11,8 @@ const (
 	// maxDeferredBatchCount bounds the batches that await verification, for a peer that has no delivery
 	// window. A whole window leaves the socket at once, so that later updates pass it.
 	maxDeferredBatchCount = 4
-	// maxOvertakenCount is the number of prefixes after which later updates wait for deferred batches.
-	maxOvertakenCount = 4096
+	// maxSupersededCount is the number of prefixes after which later updates wait for deferred batches.
+	maxSupersededCount = 4096
 )
 
 // deferredBatches tracks a peer's re-signs and table transfers. They are verified in parallel and
@@ -33,10 +33,10 @@ type deferredBatches struct {
 	openComplete chan struct{}
 
 	// The table's lock guards the remaining fields.
-	// overtaken holds the sequence number of the last entry that was committed ahead of deferred batches.
-	overtaken map[bgp.Prefix]uint64
-	// overtakenFilter has the bit of getFilterBit set for each prefix in overtaken.
-	overtakenFilter [64]uint64
+	// superseded holds the sequence number of the last entry that was committed ahead of deferred batches.
+	superseded map[bgp.Prefix]uint64
+	// supersededFilter has the bit of getFilterBit set for each prefix in superseded.
+	supersededFilter [64]uint64
 }
 
 func (d *deferredBatches) isEmpty() bool { return len(d.tokens) == 0 }
@@ -93,27 +93,27 @@ func (d *deferredBatches) wait() {
 
 func getFilterBit(prefix bgp.Prefix) uint64 { return prefix.High * 0x9e3779b97f4a7c15 >> 52 }
 
-func (d *deferredBatches) markOvertaken(prefix bgp.Prefix, sequence uint64) {
-	if d.overtaken == nil {
-		d.overtaken = map[bgp.Prefix]uint64{}
+func (d *deferredBatches) markSuperseded(prefix bgp.Prefix, sequence uint64) {
+	if d.superseded == nil {
+		d.superseded = map[bgp.Prefix]uint64{}
 	}
-	d.overtaken[prefix] = sequence
+	d.superseded[prefix] = sequence
 }
 
-// forgetOvertakenBefore precedes the commit of the deferred batch that starts at sequence.
-func (d *deferredBatches) forgetOvertakenBefore(sequence uint64) {
-	clear(d.overtakenFilter[:])
-	for prefix, overtakingSequence := range d.overtaken {
-		if bit := getFilterBit(prefix); overtakingSequence < sequence {
-			delete(d.overtaken, prefix)
+// forgetSupersededBefore precedes the commit of the deferred batch that starts at sequence.
+func (d *deferredBatches) forgetSupersededBefore(sequence uint64) {
+	clear(d.supersededFilter[:])
+	for prefix, supersedingSequence := range d.superseded {
+		if bit := getFilterBit(prefix); supersedingSequence < sequence {
+			delete(d.superseded, prefix)
 		} else {
-			d.overtakenFilter[bit/64] |= 1 << (bit % 64)
+			d.supersededFilter[bit/64] |= 1 << (bit % 64)
 		}
 	}
 }
 
-// isOvertaken reports whether an update to prefix that was received after sequence has been committed.
-func (d *deferredBatches) isOvertaken(prefix bgp.Prefix, sequence uint64) bool {
+// isSuperseded reports whether an update to prefix that was received after sequence has been committed.
+func (d *deferredBatches) isSuperseded(prefix bgp.Prefix, sequence uint64) bool {
 	bit := getFilterBit(prefix)
-	return d.overtakenFilter[bit/64]>>(bit%64)&1 != 0 && d.overtaken[prefix] > sequence
+	return d.supersededFilter[bit/64]>>(bit%64)&1 != 0 && d.superseded[prefix] > sequence
 }

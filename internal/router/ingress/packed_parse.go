@@ -115,9 +115,9 @@ func (p *packedParser) forgetBatchPositions() {
 // flush ends the open batch.
 func (p *packedParser) flush() {
 	if p.announcements != nil {
-		p.announcements.process()
+		p.announcements.processUpdates()
 	} else if p.resigns != nil {
-		p.resigns.process()
+		p.resigns.processUpdates()
 	}
 	p.announcements, p.resigns = nil, nil
 	p.forgetBatchPositions()

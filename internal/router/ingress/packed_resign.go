@@ -56,7 +56,7 @@ type resignBatch struct {
 	attestations []packed.Attestation
 
 	// The remaining fields are used during the commit.
-	// excluded holds the prefixes that a later update has overtaken, and those that are in general.
+	// excluded holds the prefixes that a later update has superseded, and those that are in general.
 	excluded rib.Set
 	chunk    []rib.PackedResign
 	general  *batch
@@ -115,8 +115,8 @@ func (b *resignBatch) getAttestations(item *resignItem) []packed.Attestation {
 	return b.attestations[item.attestationStart:item.attestationEnd]
 }
 
-// process verifies and commits the batch later, and frees it. The caller holds the receiver's mutex.
-func (b *resignBatch) process() {
+// processUpdates verifies and commits the batch later, and frees it. The caller holds the receiver's mutex.
+func (b *resignBatch) processUpdates() {
 	r := b.receiver
 	r.countUpdates(len(b.items))
 	b.firstSequence = r.deferred.allocateSequences(b.routeCount)
@@ -153,8 +153,8 @@ func (b *resignBatch) commitGeneral() {
 func (b *resignBatch) commitChunk(tx *rib.Tx, items []resignItem) []resignItem {
 	r := b.receiver
 	r.pipeline.options.BeforeCommit(tx)
-	r.deferred.forgetOvertakenBefore(b.firstSequence)
-	for prefix := range r.deferred.overtaken {
+	r.deferred.forgetSupersededBefore(b.firstSequence)
+	for prefix := range r.deferred.superseded {
 		if index, found := tx.FindPrefix(prefix, 0); found {
 			b.excluded.Add(index)
 		}
@@ -213,7 +213,7 @@ func (b *resignBatch) convertToAnnouncements(tx *rib.ReadTx, item *resignItem, s
 	}
 	for position := range remaining.Positions(len(b.members)) {
 		prefix := b.members[position]
-		if r.deferred.isOvertaken(prefix, b.firstSequence) {
+		if r.deferred.isSuperseded(prefix, b.firstSequence) {
 			continue
 		}
 		index, found := tx.FindPrefix(prefix, 0)

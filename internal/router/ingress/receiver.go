@@ -143,7 +143,7 @@ func (p *updateParser) addBody(body []byte) bool {
 		return false
 	}
 	if isEndOfRIB, family := current.update.EndOfRIB, current.update.EndOfRIBFamily; isEndOfRIB || len(current.entries) >= maxBatchSize {
-		current.process()
+		current.processUpdates()
 		if isEndOfRIB && r.session != nil {
 			r.receiveEndOfRIB(family)
 		}
@@ -159,7 +159,7 @@ func (p *updateParser) addBody(body []byte) bool {
 
 func (p *updateParser) finishParsing() error {
 	if p.current != nil {
-		p.current.process()
+		p.current.processUpdates()
 	}
 	return p.err
 }

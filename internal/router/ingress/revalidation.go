@@ -186,5 +186,5 @@ func (r *Receiver) revalidateRoutes(cause transition.Cause, indexes []rib.Index)
 			stored.addStoredRoute(tx, index, tx.GetLatest(r.source, index))
 		}
 	})
-	stored.process()
+	stored.processUpdates()
 }

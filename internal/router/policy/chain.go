@@ -65,7 +65,7 @@ func (c *Chain) describe(reason Reason) string {
 	return "a policy rule that a reload has removed"
 }
 
-func (c *Chain) match(route *Attributes) (matched uint64) {
+func (c *Chain) matchRules(route *Attributes) (matched uint64) {
 	matched = 1<<len(c.rules) - 1
 	firstIndex := 0
 	for _, named := range c.policies {
@@ -82,7 +82,7 @@ func (c *Chain) match(route *Attributes) (matched uint64) {
 	return matched
 }
 
-func (c *Chain) decide(match Match, prefix bgp.Prefix, originState roa.State) Decision {
+func (c *Chain) decideRoute(match Match, prefix bgp.Prefix, originState roa.State) Decision {
 	decision := Decision{isBlackhole: match.isBlackhole, addsNoExport: match.isMistakenForOwn && prefix.Bits > 0}
 	for remaining := match.rules; remaining != 0; remaining &= remaining - 1 {
 		index := bits.TrailingZeros64(remaining)

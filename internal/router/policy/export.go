@@ -82,7 +82,7 @@ func (e *Export) Match(route *Attributes) Match {
 	case e.isReflected(route) && route.OriginatorID == convertID(e.session.RemoteID):
 		return Match{Reason: ReasonReflectionLoop}
 	}
-	return Match{rules: e.settings.Chain.match(route), isMistakenForOwn: e.isMistakenForOwn(route)}
+	return Match{rules: e.settings.Chain.matchRules(route), isMistakenForOwn: e.isMistakenForOwn(route)}
 }
 
 // isMistakenForOwn reports whether an imported route with an empty path goes to an iBGP peer that does not know
@@ -106,7 +106,7 @@ func (e *Export) Decide(match Match, prefix bgp.Prefix, originState roa.State) D
 	case !e.settings.Filter.permits(prefix):
 		return Decision{Reason: ReasonPrefixFilter}
 	}
-	return e.settings.Chain.decide(match, prefix, originState)
+	return e.settings.Chain.decideRoute(match, prefix, originState)
 }
 
 // Apply sets out to the attributes with which route is advertised. out.Transitive aliases that of

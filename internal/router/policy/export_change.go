@@ -39,6 +39,6 @@ func (s *ExportSettings) findAppliedRules(route *Attributes, prefix bgp.Prefix, 
 	if !s.Filter.permits(prefix) {
 		return 0, false
 	}
-	decision := s.Chain.decide(Match{rules: s.Chain.match(route)}, prefix, originState)
+	decision := s.Chain.decideRoute(Match{rules: s.Chain.matchRules(route)}, prefix, originState)
 	return decision.rules, decision.Reason == ReasonAccepted
 }

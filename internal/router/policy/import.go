@@ -62,7 +62,7 @@ func (i *Import) Match(received *Attributes) Match {
 		match.Reason = i.checkNextHop(received.NextHop)
 	}
 	if match.Reason == ReasonAccepted {
-		match.rules = i.settings.Chain.match(received)
+		match.rules = i.settings.Chain.matchRules(received)
 		match.isBlackhole = i.settings.AcceptBlackhole && communityBlackhole.isIn(received.Transitive)
 	}
 	return match
@@ -148,7 +148,7 @@ func (i *Import) Decide(match Match, prefix bgp.Prefix, originState roa.State) D
 	case originState == roa.Invalid && !i.settings.AcceptInvalidOrigins:
 		return Decision{Reason: ReasonOriginInvalid}
 	}
-	return i.settings.Chain.decide(match, prefix, originState)
+	return i.settings.Chain.decideRoute(match, prefix, originState)
 }
 
 // Apply sets accepted to the attributes after policy. Its slices alias those of received, except

@@ -32,7 +32,7 @@ func (e *Export) GetUniformPCount(route *Attributes) (pCount uint8, isUniform bo
 		return e.getPCount(route, 0), true
 	}
 	count, mayHaveEnded := 0, false
-	for rule := range chain.selectRules(chain.match(route)) {
+	for rule := range chain.selectRules(chain.matchRules(route)) {
 		isConditional := rule.dependsOnPrefix()
 		if rule.prependCount > 0 && (isConditional || mayHaveEnded) {
 			return 0, false

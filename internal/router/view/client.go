@@ -167,7 +167,7 @@ func (c *Client) Report(report api.RouterReport) {
 	defer c.mutex.Unlock()
 	// A router cannot tell which position an emergency waits for, and the caches' read limit makes new positions rare.
 	isUrgent := c.report != nil &&
-		(c.report.Position != report.Position || api.NewEmergencyWaves(c.probes).HasNewZeroAnswer(c.report.Answers, report.Answers))
+		(c.report.Position != report.Position || api.NewEmergencyProbeRounds(c.probes).HasNewZeroAnswer(c.report.Answers, report.Answers))
 	c.report = &report
 	for _, session := range c.listSessions() {
 		session.rtrClient.SetReport(c.report)

@@ -151,7 +151,7 @@ func TestFailoverOntoIdenticalDataChangesNothing(t *testing.T) {
 
 func TestProbesAreUnionOverConfiguredAndConnectedCaches(t *testing.T) {
 	f := newClientFixture(t)
-	probes := []api.Probe{{Wave: 1}, {Wave: 2}, {Wave: 3}}
+	probes := []api.Probe{{ProbeRound: 1}, {ProbeRound: 2}, {ProbeRound: 3}}
 	f.caches[0].SetProbes(probes[:2])
 	f.caches[1].SetProbes(probes[1:])
 	waitUntil(t, "all probes are listed", func() bool { return slices.Equal(f.Probes(), probes) })

@@ -62,7 +62,7 @@ func TestCacheWithRecordsWinsAtEqualPosition(t *testing.T) {
 	assert.Same(t, f.sources[1], f.selected)
 }
 
-func TestRetiredKeyIsKnownWithoutHavingBeenHeldAndDisplacesNoStolenKey(t *testing.T) {
+func TestRetiredKeyIsKnownWithoutHavingBeenHeldAndDisplacesNoCompromisedKey(t *testing.T) {
 	f := newSelectorFixture(t)
 	keys := createKeys(1, 2, 3)
 	f.deliverRevoked(0, 5, createKeys(4), 1)

@@ -81,11 +81,11 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 		var probes []api.Probe
 		for number := range count {
 			probes = append(probes, api.Probe{
-				Key: createKey(number).KeyID, Wave: expected.Sequence, PreviousWave: 1,
+				Key: createKey(number).KeyID, ProbeRound: expected.Sequence, PreviousProbeRound: 1,
 				Emergency: number%2 == 0, CountOnly: number == 1, KeepsSignatures: number%3 == 0,
 			})
 			expected.Answers = append(expected.Answers,
-				api.ProbeAnswer{Key: createKey(number).KeyID, Wave: expected.Sequence, RouteCount: number, Quiescent: number == 0})
+				api.ProbeAnswer{Key: createKey(number).KeyID, ProbeRound: expected.Sequence, RouteCount: number, Quiescent: number == 0})
 		}
 		server.SetProbes(probes)
 		if actual := testutil.ReceiveValue(t, testTimeout, events.probes); !slices.Equal(actual, probes) {
@@ -127,7 +127,7 @@ func TestProbesFollowTheFirstResponse(t *testing.T) {
 	federation := identitytest.NewFederation(t)
 	server, address := startServer(t, ServerOptions{Credentials: federation.IssueCredentials(1, identity.RoleCache, "cache")})
 	server.Publish(createData())
-	probes := []api.Probe{{Wave: 1}, {Wave: 2, CountOnly: true}}
+	probes := []api.Probe{{ProbeRound: 1}, {ProbeRound: 2, CountOnly: true}}
 	server.SetProbes(probes)
 	tlsConfig := federation.IssueCredentials(1, identity.RoleRouter, "r1").NewClientConfig(identity.AcceptAny)
 	tlsConfig.NextProtos = []string{ExtensionProtocol}
@@ -290,9 +290,9 @@ func BenchmarkKeyChange(b *testing.B) {
 	}
 }
 
-// BenchmarkProbeWave measures a backup cache with 595 routers and 595 active probes, from one new
-// wave until every router's answer has arrived. The CPU time is that of the cache and all routers.
-func BenchmarkProbeWave(b *testing.B) {
+// BenchmarkProbeRound measures a backup cache with 595 routers and 595 active probes, from one new
+// probe round until every router's answer has arrived. The CPU time is that of the cache and all routers.
+func BenchmarkProbeRound(b *testing.B) {
 	const routerCount = 595
 	federation := identitytest.NewFederation(b)
 	reports := make(chan api.RouterReport, routerCount)
@@ -305,15 +305,15 @@ func BenchmarkProbeWave(b *testing.B) {
 	for number := range routerCount {
 		client, events := startClient(b, address, federation.IssueCredentials(1, identity.RoleRouter, fmt.Sprint("r", number)))
 		clients[client] = events
-		probes = append(probes, api.Probe{Key: createKey(number).KeyID, Wave: 1})
+		probes = append(probes, api.Probe{Key: createKey(number).KeyID, ProbeRound: 1})
 	}
-	runWave := func() {
-		probes[0].Wave++
+	runProbeRound := func() {
+		probes[0].ProbeRound++
 		server.SetProbes(probes)
 		for client, events := range clients {
 			report := &api.RouterReport{Answers: make([]api.ProbeAnswer, 0, routerCount)}
 			for _, probe := range testutil.ReceiveValue(b, testTimeout, events.probes) {
-				report.Answers = append(report.Answers, api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave})
+				report.Answers = append(report.Answers, api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound})
 			}
 			client.SetReport(report)
 		}
@@ -326,10 +326,10 @@ func BenchmarkProbeWave(b *testing.B) {
 		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 		return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e6
 	}
-	runWave()
+	runProbeRound()
 	initialMilliseconds := getCPUMilliseconds()
 	for b.Loop() {
-		runWave()
+		runProbeRound()
 	}
 	b.ReportMetric((getCPUMilliseconds()-initialMilliseconds)/float64(b.N), "cpu-ms/op")
 }

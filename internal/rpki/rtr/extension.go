@@ -18,7 +18,7 @@ const maxAge = 100 * 365 * 24 * time.Hour
 
 // CompareProbes is the order of the probe lists that a Client delivers.
 func CompareProbes(x, y api.Probe) int {
-	return cmp.Or(x.Key.Compare(y.Key), cmp.Compare(x.Wave, y.Wave), cmp.Compare(x.PreviousWave, y.PreviousWave),
+	return cmp.Or(x.Key.Compare(y.Key), cmp.Compare(x.ProbeRound, y.ProbeRound), cmp.Compare(x.PreviousProbeRound, y.PreviousProbeRound),
 		cmp.Compare(encodeProbeKind(x), encodeProbeKind(y)))
 }
 
@@ -38,7 +38,7 @@ func compareAnswers(x, y api.ProbeAnswer) int {
 	if order := x.Key.Compare(y.Key); order != 0 {
 		return order
 	}
-	return cmp.Or(cmp.Compare(x.Wave, y.Wave),
+	return cmp.Or(cmp.Compare(x.ProbeRound, y.ProbeRound),
 		cmp.Compare(x.RouteCount, y.RouteCount), cmp.Compare(encodeFlag(x.Quiescent), encodeFlag(y.Quiescent)))
 }
 
@@ -151,8 +151,8 @@ func (e *encoder) addProbes(before, after []api.Probe) {
 	for change := range sortedset.Diff(before, after, CompareProbes) {
 		e.addBytes(encodeFlag(!change.Withdraw))
 		e.addKeyID(change.Item.Key)
-		e.addUint64(change.Item.Wave)
-		e.addUint64(change.Item.PreviousWave)
+		e.addUint64(change.Item.ProbeRound)
+		e.addUint64(change.Item.PreviousProbeRound)
 		e.addBytes(encodeProbeKind(change.Item))
 	}
 }
@@ -160,7 +160,7 @@ func (e *encoder) addProbes(before, after []api.Probe) {
 func parseProbes(message pdu, before []api.Probe) ([]api.Probe, error) {
 	body := newDecoder(message)
 	return readListChanges(body, before, CompareProbes, func() api.Probe {
-		probe := api.Probe{Key: body.readKeyID(), Wave: body.readUint64(), PreviousWave: body.readUint64()}
+		probe := api.Probe{Key: body.readKeyID(), ProbeRound: body.readUint64(), PreviousProbeRound: body.readUint64()}
 		kind := body.readUint8()
 		probe.Emergency = kind&emergencyBit != 0
 		probe.CountOnly = kind&countOnlyBit != 0
@@ -181,7 +181,7 @@ func (e *encoder) addReport(report *api.RouterReport, previousAnswers []api.Prob
 	for change := range sortedset.Diff(previousAnswers, report.Answers, compareAnswers) {
 		e.addBytes(encodeFlag(!change.Withdraw))
 		e.addKeyID(change.Item.Key)
-		e.addUint64(change.Item.Wave)
+		e.addUint64(change.Item.ProbeRound)
 		e.addUint32(uint32(min(uint(change.Item.RouteCount), math.MaxUint32)))
 		e.addBytes(encodeFlag(change.Item.Quiescent))
 	}
@@ -194,7 +194,7 @@ func parseReport(message pdu, previousAnswers []api.ProbeAnswer) (report api.Rou
 		Fresh: body.readFlag(), DegradedASNs: body.readASNs(),
 	}
 	report.Answers, err = readListChanges(body, previousAnswers, compareAnswers, func() api.ProbeAnswer {
-		return api.ProbeAnswer{Key: body.readKeyID(), Wave: body.readUint64(), RouteCount: int(body.readUint32()),
+		return api.ProbeAnswer{Key: body.readKeyID(), ProbeRound: body.readUint64(), RouteCount: int(body.readUint32()),
 			Quiescent: body.readFlag()}
 	})
 	return report, err

@@ -67,7 +67,7 @@ func FuzzClientSession(f *testing.F) {
 				output.addAttestation(model.Attestation{Signature: []byte{1}, Chain: [][]byte{{2}}})
 				output.addViewStatus(time.Second, []uint32{1})
 				output.addKeyExpiry(time.Unix(1, 0))
-				output.addProbes(nil, []api.Probe{{Wave: uint64(encodeFlag(withdraw))}})
+				output.addProbes(nil, []api.Probe{{ProbeRound: uint64(encodeFlag(withdraw))}})
 			}
 			output.addPrefix(roa.Change{Item: createPayload(1), Withdraw: withdraw})
 			output.addPrefix(roa.Change{Item: createPayload(5), Withdraw: withdraw})
@@ -110,7 +110,8 @@ func FuzzServerSession(f *testing.F) {
 
 func FuzzReport(f *testing.F) {
 	output := encoder{version: 1}
-	output.addReport(&api.RouterReport{DegradedASNs: []uint32{1}, Answers: []api.ProbeAnswer{{Wave: 1}, {Wave: 2, RouteCount: 3}}}, nil)
+	output.addReport(&api.RouterReport{DegradedASNs: []uint32{1},
+		Answers: []api.ProbeAnswer{{ProbeRound: 1}, {ProbeRound: 2, RouteCount: 3}}}, nil)
 	f.Add(output.buffer[headerLength:])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		expected, err := parseReport(slices.Concat(make([]byte, headerLength), body), nil)

@@ -222,7 +222,7 @@ func TestTLSSessionWithoutALPNGetsNoExtension(t *testing.T) {
 	data := createData(1)
 	data.Keys[0].ExpiresAt = time.Now()
 	server.Publish(data)
-	server.SetProbes([]api.Probe{{Wave: 1}})
+	server.SetProbes([]api.Probe{{ProbeRound: 1}})
 	router := dialServer(t, address, 1, federation.IssueCredentials(1, identity.RoleRouter, "r1").NewClientConfig(identity.AcceptAny))
 	router.addPDU(typeResetQuery, 0)
 	router.expectPDUs(typeCacheResponse, typeIPv4Prefix, typeRouterKey, typeEndOfData)

@@ -79,7 +79,7 @@ func (c *logChecker) describeAvoidableLoss(route *transition.Route, k *key) stri
 	removedAt := c.keyRemovedAt[k.KeyID]
 	hasStandardCache := c.view.Position == model.Position{}
 	switch {
-	case hasStandardCache || c.isStolen(k):
+	case hasStandardCache || c.isCompromised(k):
 		return "" // A standard cache hides the kind of revocation.
 	case c.now.Before(deadline):
 		return "the router dropped the route before P4 required that"
@@ -91,8 +91,8 @@ func (c *logChecker) describeAvoidableLoss(route *transition.Route, k *key) stri
 	return ""
 }
 
-// isStolen reports whether an emergency on its router has followed the start of the rollover that retired k.
-func (c *logChecker) isStolen(k *key) bool {
+// isCompromised reports whether an emergency on its router has followed the start of the rollover that retired k.
+func (c *logChecker) isCompromised(k *key) bool {
 	return c.hadEmergency(k.router, k.retiringAt, c.now) || slices.ContainsFunc(c.keysByASN[k.ASN], func(other *key) bool {
 		return other.router == k.router && other.revocationExemption == ReasonEmergency &&
 			other.revocation.requestedAt.After(k.retiringAt) && other.revocation.wasRequestedBy(c.now.Add(c.clockSkew))

@@ -169,7 +169,7 @@ func TimeRollovers(
 	err = runForEach(rollovers, func(_ int, rollover *keyRollover) error { return rollover.waitForPhase(ctx) })
 	result.Seconds = time.Since(startTime).Seconds()
 	for _, rollover := range rollovers {
-		if rollover.DrainResult != api.DrainComplete || rollover.HoldoutCount > 0 {
+		if rollover.DrainResult != api.DrainComplete || rollover.BlockingRouterCount > 0 {
 			result.IncompleteCount++
 		}
 		if rollover.TotalSeconds >= result.Slowest.TotalSeconds {

@@ -4,13 +4,13 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// This file decides which routers a wave of a drain waits for. See journal/drain-scope.md.
+// This file decides which routers a probe round of a drain waits for. See journal/drain-scope.md.
 //
 // No route under a key is left or in transit if each router has answered zero after its peers had consumed all that any
 // router sent under that key. So a router that has answered zero is awaited again only after a peer may have sent the key.
 
-// maxWaveScopeSize bounds each set of a waveScope. A larger one is replaced by all routers.
-const maxWaveScopeSize = 2048
+// maxProbeRoundScopeSize bounds each set of a probeRoundScope. A larger one is replaced by all routers.
+const maxProbeRoundScopeSize = 2048
 
 // routerSet holds every router if it is nil.
 type routerSet map[*routerRecord]struct{}
@@ -24,21 +24,21 @@ func (s *routerSet) addRouter(v *vertex) {
 	if *s != nil {
 		(*s)[v.record] = struct{}{}
 	}
-	if len(*s) > maxWaveScopeSize {
+	if len(*s) > maxProbeRoundScopeSize {
 		*s = nil
 	}
 }
 
-// waveScope is what earlier waves leave to one wave. The zero value is that of a first wave.
-type waveScope struct {
+// probeRoundScope is what earlier probe rounds leave to one probe round. The zero value is that of a first probe round.
+type probeRoundScope struct {
 	// awaited holds the routers that may have the key.
 	awaited routerSet
 	// unverified holds those that may have sent it even if they answer as quiescent, because an earlier answer was missing.
 	unverified routerSet
 }
 
-// addJoiner adds a router that no earlier wave has addressed.
-func (s *waveScope) addJoiner(v *vertex) {
+// addJoiner adds a router that no earlier probe round has addressed.
+func (s *probeRoundScope) addJoiner(v *vertex) {
 	s.awaited.addRouter(v)
 	s.unverified.addRouter(v)
 }
@@ -51,8 +51,8 @@ func (e *gateEvaluation) hasKnownSessions() bool {
 	return e.registered != nil && e.query.Router != "" && !e.isWarmingUp && e.evidence.NonReportingCount == 0
 }
 
-// forEachUnverifiedRouter visits, at least once, each router of the gate that has not passed the wave or is in its unverified set.
-// isActive means that the gate does not skip the router, and that it has answered or been a member during the wave.
+// forEachUnverifiedRouter visits, at least once, each router of the gate that has not passed the probe round or is in its unverified set.
+// isActive means that the gate does not skip the router, and that it has answered or been a member during the probe round.
 func (e *gateEvaluation) forEachUnverifiedRouter(indexes []*routerIndex, visit func(v *vertex, isActive bool)) {
 	visitUnlessSkipped := func(v *vertex, isActive bool) { visit(v, isActive && e.getPresence(v) < presenceAbsent) }
 	for _, index := range indexes {
@@ -71,21 +71,21 @@ func (e *gateEvaluation) forEachUnverifiedRouter(indexes []*routerIndex, visit f
 			visitUnlessSkipped(v, v.record.memberSnapshotNumber >= e.registered.snapshotNumber)
 		}
 	}
-	for record := range e.registered.waveScope.unverified {
+	for record := range e.registered.probeRoundScope.unverified {
 		if v := e.byID[record.reporterID]; v != nil && v.getAnswer(e.query.Probe, e.number).RouteCount != unansweredRouteCount {
 			visitUnlessSkipped(v, true)
 		}
 	}
 }
 
-// mayHaveSentKey reports whether v may have sent the key since the start of the previous wave.
+// mayHaveSentKey reports whether v may have sent the key since the start of the previous probe round.
 func (e *gateEvaluation) mayHaveSentKey(v *vertex, answer api.ProbeAnswer) bool {
-	return !answer.Quiescent || e.registered.waveScope.unverified.containsRouter(v)
+	return !answer.Quiescent || e.registered.probeRoundScope.unverified.containsRouter(v)
 }
 
-// isLastWave reports whether a wave without holdouts leaves no router to wait for.
-func (e *gateEvaluation) isLastWave(indexes []*routerIndex) bool {
-	current := e.registered.waveScope
+// isLastProbeRound reports whether a probe round without blocking routers leaves no router to wait for.
+func (e *gateEvaluation) isLastProbeRound(indexes []*routerIndex) bool {
+	current := e.registered.probeRoundScope
 	isLast := current.unverified != nil
 	if isLast {
 		e.forEachUnverifiedRouter(indexes, func(v *vertex, isActive bool) {
@@ -97,15 +97,15 @@ func (e *gateEvaluation) isLastWave(indexes []*routerIndex) bool {
 	return isLast
 }
 
-// deriveWaveScope returns the scope of the wave that follows previous, whether or not all routers have answered that.
-func (s *snapshot) deriveWaveScope(previous *registeredProbe) waveScope {
+// deriveProbeRoundScope returns the scope of the probe round that follows previous, whether or not all routers have answered that.
+func (s *snapshot) deriveProbeRoundScope(previous *registeredProbe) probeRoundScope {
 	e := gateEvaluation{snapshot: s, registered: previous, number: previous.number}
 	e.query = api.GateQuery{Router: previous.scope.signer.name, Probe: previous.Probe}
 	indexes := e.appendIndexes(nil, previous.scope)
 	if !e.hasKnownSessions() {
-		return waveScope{}
+		return probeRoundScope{}
 	}
-	current, next := previous.waveScope, waveScope{routerSet{}, routerSet{}}
+	current, next := previous.probeRoundScope, probeRoundScope{routerSet{}, routerSet{}}
 	if current.unverified == nil {
 		next.awaited = nil
 	}

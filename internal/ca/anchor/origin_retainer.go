@@ -31,12 +31,12 @@ const (
 	maxMirrorInterval       = 10 * time.Second
 	// departureRefreshTimeout leaves most of the publisher's attempt for signing the copies.
 	departureRefreshTimeout = 750 * time.Millisecond
-	// keeperPollInterval is how often a request checks whether the keeper has done what it waits for.
-	keeperPollInterval = 10 * time.Millisecond
+	// renewerPollInterval is how often a request checks whether the renewer has done what it waits for.
+	renewerPollInterval = 10 * time.Millisecond
 )
 
-// originKeeper feeds an originSelector from the repository. It is the trust anchor's publisher.RetentionSource.
-type originKeeper struct {
+// originRetainer feeds an originSelector from the repository. It is the trust anchor's publisher.RetentionSource.
+type originRetainer struct {
 	anchor        *anchorDaemon
 	readRequested chan struct{}
 
@@ -51,20 +51,20 @@ type originKeeper struct {
 	published []api.RetainedOrigins
 }
 
-func newOriginKeeper(anchor *anchorDaemon) *originKeeper {
+func newOriginRetainer(anchor *anchorDaemon) *originRetainer {
 	node := anchor.Node
 	selector := newOriginSelector(model.Cycle(node.Settings.Cycle))
-	keeper := &originKeeper{anchor: anchor, readRequested: make(chan struct{}, 1), selector: selector}
-	node.Publisher.SetRetentionSource(keeper)
+	renewer := &originRetainer{anchor: anchor, readRequested: make(chan struct{}, 1), selector: selector}
+	node.Publisher.SetRetentionSource(renewer)
 	httpapi.HandleQuery(node.Daemon.Mux, "GET "+api.PathOrigins, httpapi.AllowRead, func(*http.Request) ([]api.RetainedOrigins, error) {
-		return keeper.listPublished()
+		return renewer.listPublished()
 	})
-	httpapi.HandleJSON(node.Daemon.Mux, "POST "+api.PathOriginsEnd, httpapi.AllowFederation(identity.RoleOperator), keeper.endOrigins)
-	return keeper
+	httpapi.HandleJSON(node.Daemon.Mux, "POST "+api.PathOriginsEnd, httpapi.AllowFederation(identity.RoleOperator), renewer.endOrigins)
+	return renewer
 }
 
 // mirrorRepository reads the members' objects until ctx ends.
-func (k *originKeeper) mirrorRepository(ctx context.Context) error {
+func (k *originRetainer) mirrorRepository(ctx context.Context) error {
 	mirror := rrdp.NewClient(k.anchor.Daemon.Credentials, k.anchor.Settings.Repository, k.anchor.Settings.Cycle.Duration())
 	defer mirror.Close()
 	for ctx.Err() == nil {
@@ -92,19 +92,19 @@ func (k *originKeeper) mirrorRepository(ctx context.Context) error {
 }
 
 // waitUntil returns false if ctx ends before condition, which runs under the mutex, holds.
-func (k *originKeeper) waitUntil(ctx context.Context, condition func() bool) bool {
+func (k *originRetainer) waitUntil(ctx context.Context, condition func() bool) bool {
 	for {
 		k.mutex.Lock()
 		isMet := condition()
 		k.mutex.Unlock()
-		if isMet || !clock.Sleep(ctx, keeperPollInterval) {
+		if isMet || !clock.Sleep(ctx, renewerPollInterval) {
 			return isMet
 		}
 	}
 }
 
 // refreshMirror returns once a read that started after the call has been applied.
-func (k *originKeeper) refreshMirror(ctx context.Context) error {
+func (k *originRetainer) refreshMirror(ctx context.Context) error {
 	requestedAt := clock.Now()
 	notify.Send(k.readRequested)
 	var readError error
@@ -119,7 +119,7 @@ func (k *originKeeper) refreshMirror(ctx context.Context) error {
 }
 
 // SelectROAs implements publisher.RetentionSource. The log has the copies before they are published, so no recovery loses them alone.
-func (k *originKeeper) SelectROAs(ctx context.Context, input publisher.RetentionInput) (publisher.RetainedROAs, error) {
+func (k *originRetainer) SelectROAs(ctx context.Context, input publisher.RetentionInput) (publisher.RetainedROAs, error) {
 	state := k.anchor.getState()
 	in := originInputs{
 		certificates: groupByMember(input.Next), withdrawn: groupByMember(input.ListWithdrawn()), issuer: k.anchor.GetIssuer(),
@@ -164,7 +164,7 @@ func listDepartedASNs(state federation.State) []uint32 {
 }
 
 // readDepartedMembers makes the mirror current for asns. Before its first read, it returns their objects instead.
-func (k *originKeeper) readDepartedMembers(ctx context.Context, asns []uint32) ([]publication.Change, error) {
+func (k *originRetainer) readDepartedMembers(ctx context.Context, asns []uint32) ([]publication.Change, error) {
 	k.mutex.Lock()
 	hasMirror := k.readAt != 0
 	k.mutex.Unlock()
@@ -188,7 +188,7 @@ type releasedOrigins struct {
 }
 
 // listReleasedROAs returns the published copies, and the saved ones of members that are still revoked.
-func (k *originKeeper) listReleasedROAs(state federation.State, input publisher.RetentionInput) publisher.RetainedROAs {
+func (k *originRetainer) listReleasedROAs(state federation.State, input publisher.RetentionInput) publisher.RetainedROAs {
 	released := publisher.RetainedROAs{}
 	maps.Copy(released, input.Published)
 	saved, err := ca.NewStateFile[releasedOrigins](k.anchor.Settings, releasedOriginsFileName, nil, "").LoadState()
@@ -204,7 +204,7 @@ func (k *originKeeper) listReleasedROAs(state federation.State, input publisher.
 }
 
 // readMembers returns the objects of a few members, for a revocation that cannot wait for the first read of the whole repository.
-func (k *originKeeper) readMembers(ctx context.Context, asns []uint32) (changes []publication.Change, err error) {
+func (k *originRetainer) readMembers(ctx context.Context, asns []uint32) (changes []publication.Change, err error) {
 	for _, asn := range asns {
 		objects, err := k.anchor.Repository.ReadMemberObjects(ctx, asn)
 		if err != nil {
@@ -216,7 +216,7 @@ func (k *originKeeper) readMembers(ctx context.Context, asns []uint32) (changes 
 }
 
 // ConfirmROAs implements publisher.RetentionSource.
-func (k *originKeeper) ConfirmROAs(retained publisher.RetainedROAs) {
+func (k *originRetainer) ConfirmROAs(retained publisher.RetainedROAs) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.causes == nil {
@@ -233,7 +233,7 @@ func (k *originKeeper) ConfirmROAs(retained publisher.RetainedROAs) {
 		"the trust anchor publishes these members' last ROAs until they return, or until 'pathseal federation end-origins'", subjects)
 }
 
-func (k *originKeeper) listPublished() ([]api.RetainedOrigins, error) {
+func (k *originRetainer) listPublished() ([]api.RetainedOrigins, error) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.published == nil {
@@ -242,7 +242,7 @@ func (k *originKeeper) listPublished() ([]api.RetainedOrigins, error) {
 	return k.published, nil
 }
 
-func (k *originKeeper) endOrigins(request *http.Request, input api.OriginsEnd) (ended api.RetainedOrigins, err error) {
+func (k *originRetainer) endOrigins(request *http.Request, input api.OriginsEnd) (ended api.RetainedOrigins, err error) {
 	if err := ledger.ValidateReason(input.Reason); err != nil {
 		return ended, httpapi.Errorf(http.StatusBadRequest, "%v", err)
 	}

@@ -43,9 +43,9 @@ func TestRevocationBeforeTheFirstReadOfTheMirrorKeepsTheMembersROAs(t *testing.T
 	defer a.Repository.Close()
 	a.Publisher = publisher.New(publisher.Options{Issuer: f.anchor})
 	a.log, a.provisional = testutil.Must(a.openLog()), &f.state
-	keeper := &originKeeper{anchor: a, selector: newOriginSelector(f.cycle)}
+	renewer := &originRetainer{anchor: a, selector: newOriginSelector(f.cycle)}
 
-	retained, err := keeper.SelectROAs(t.Context(), publisher.RetentionInput{})
+	retained, err := renewer.SelectROAs(t.Context(), publisher.RetentionInput{})
 	require.NoError(t, err)
 	require.Len(t, retained[originsASN], 2)
 }

@@ -46,7 +46,7 @@ type State struct {
 	IsStandby bool      `json:"standby,omitempty"`
 }
 
-// Repository is the part of publication.Client that a Keeper uses.
+// Repository is the part of publication.Client that a Renewer uses.
 type Repository interface {
 	RequestLease(context.Context, api.LeaseRequest) (api.LeaseResponse, error)
 	SetLease(api.LeaseID)
@@ -79,9 +79,9 @@ const (
 
 func (r role) isHolder() bool { return r == roleResumed || r == roleTookOver }
 
-// Keeper is the lease of one CA process, across its changes between active and standby.
+// Renewer is the lease of one CA process, across its changes between active and standby.
 // It is safe for concurrent use.
-type Keeper struct {
+type Renewer struct {
 	requested chan struct{}
 
 	mutex   sync.Mutex
@@ -105,10 +105,10 @@ type Keeper struct {
 	updated chan struct{}
 }
 
-// NewKeeper returns the Keeper of a process that holder describes. Two running processes must not
+// NewRenewer returns the Renewer of a process that holder describes. Two running processes must not
 // have the same holder: a lease with its own description is taken over at once.
-func NewKeeper(holder string, state State) *Keeper {
-	k := &Keeper{
+func NewRenewer(holder string, state State) *Renewer {
+	k := &Renewer{
 		recovered: state.Lease, request: api.LeaseRequest{Token: generateToken(), Holder: holder, Previous: state.Lease.LeaseID},
 		requested: make(chan struct{}, 1), updated: make(chan struct{}),
 	}
@@ -121,7 +121,7 @@ func NewKeeper(holder string, state State) *Keeper {
 func generateToken() uint64 { return mathrand.Uint64() | 1 }
 
 // GetLease returns the signed lease that this process holds, or else the last one of its data directory.
-func (k *Keeper) GetLease() api.Lease {
+func (k *Renewer) GetLease() api.Lease {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.role.isHolder() {
@@ -131,7 +131,7 @@ func (k *Keeper) GetLease() api.Lease {
 }
 
 // GetStatus returns the result of the last request.
-func (k *Keeper) GetStatus() api.LeaseStatus {
+func (k *Renewer) GetStatus() api.LeaseStatus {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	status := api.LeaseStatus{State: api.LeaseAcquiring, LeaseID: k.response.Lease.LeaseID, Holder: k.response.Lease.Holder}
@@ -150,7 +150,7 @@ func (k *Keeper) GetStatus() api.LeaseStatus {
 }
 
 // waitUntil evaluates condition under the mutex after each request, until it holds or ctx has ended.
-func (k *Keeper) waitUntil(ctx context.Context, condition func() bool) {
+func (k *Renewer) waitUntil(ctx context.Context, condition func() bool) {
 	for {
 		k.mutex.Lock()
 		holds := condition()
@@ -168,7 +168,7 @@ func (k *Keeper) waitUntil(ctx context.Context, condition func() bool) {
 
 // WaitForLease returns once this process holds the lease or ctx has ended. It reports whether the
 // previous lease was held from another data directory.
-func (k *Keeper) WaitForLease(ctx context.Context) (isTakeover bool) {
+func (k *Renewer) WaitForLease(ctx context.Context) (isTakeover bool) {
 	k.waitUntil(ctx, func() bool {
 		isTakeover = k.role == roleTookOver
 		return k.role.isHolder()
@@ -178,7 +178,7 @@ func (k *Keeper) WaitForLease(ctx context.Context) (isTakeover bool) {
 
 // Confirm returns nil if the repository grants the lease to a request that is sent after this call.
 // An action that the repository and the routers cannot fence must call it first.
-func (k *Keeper) Confirm(ctx context.Context) error {
+func (k *Renewer) Confirm(ctx context.Context) error {
 	k.mutex.Lock()
 	startedCount := k.startedCount
 	heldID := k.response.Lease.LeaseID
@@ -210,11 +210,11 @@ func (k *Keeper) Confirm(ctx context.Context) error {
 }
 
 // RequestUpdate makes the next request to the repository immediate.
-func (k *Keeper) RequestUpdate() { notify.Send(k.requested) }
+func (k *Renewer) RequestUpdate() { notify.Send(k.requested) }
 
 // Hold confirms the lease, and returns a context that ends as soon as a further confirmation fails.
 // That precedes a takeover on expiry.
-func (k *Keeper) Hold(ctx context.Context) (_ context.Context, release func(), _ error) {
+func (k *Renewer) Hold(ctx context.Context) (_ context.Context, release func(), _ error) {
 	if err := k.Confirm(ctx); err != nil {
 		return nil, nil, err
 	}
@@ -233,7 +233,7 @@ func (k *Keeper) Hold(ctx context.Context) (_ context.Context, release func(), _
 }
 
 // TakeOver takes the lease without waiting for its expiry. It returns once it has, or ctx has ended.
-func (k *Keeper) TakeOver(ctx context.Context) {
+func (k *Renewer) TakeOver(ctx context.Context) {
 	addCalls := func(count int) {
 		k.mutex.Lock()
 		defer k.mutex.Unlock()
@@ -247,7 +247,7 @@ func (k *Keeper) TakeOver(ctx context.Context) {
 
 // ConfirmRecovery records that the data directory accounts for the lease. A crash before this call
 // makes the next start a takeover again.
-func (k *Keeper) ConfirmRecovery() {
+func (k *Renewer) ConfirmRecovery() {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.role.isHolder() && k.recovered.LeaseID != k.response.Lease.LeaseID {
@@ -258,12 +258,12 @@ func (k *Keeper) ConfirmRecovery() {
 
 // saveState requires the mutex. After a failure, each later answer of the repository repeats it. Without
 // the file, the next start is a takeover, or asks the repository before it becomes a standby.
-func (k *Keeper) saveState() {
+func (k *Renewer) saveState() {
 	k.saveError = k.options.SaveState(State{Lease: k.recovered, IsStandby: k.role == roleStandby})
 }
 
 // Run requests the lease at intervals until ctx ends or it returns ErrRoleChanged.
-func (k *Keeper) Run(ctx context.Context, options Options) error {
+func (k *Renewer) Run(ctx context.Context, options Options) error {
 	k.mutex.Lock()
 	k.options = options
 	k.mutex.Unlock()
@@ -333,7 +333,7 @@ func (p *keyProof) updateSignature(getKey func() crypto.Signer, request api.Leas
 	return err
 }
 
-func (k *Keeper) buildRequest() api.LeaseRequest {
+func (k *Renewer) buildRequest() api.LeaseRequest {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	request := k.request
@@ -350,7 +350,7 @@ func (k *Keeper) buildRequest() api.LeaseRequest {
 }
 
 // applyResult reports whether the process has changed between active and standby.
-func (k *Keeper) applyResult(response api.LeaseResponse, err error, now time.Time) (isRoleChanged bool) {
+func (k *Renewer) applyResult(response api.LeaseResponse, err error, now time.Time) (isRoleChanged bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	defer close(k.updated)
@@ -385,7 +385,7 @@ func (k *Keeper) applyResult(response api.LeaseResponse, err error, now time.Tim
 }
 
 // selectRole returns the role that follows from response.
-func (k *Keeper) selectRole(response api.LeaseResponse, wasInterrupted bool) role {
+func (k *Renewer) selectRole(response api.LeaseResponse, wasInterrupted bool) role {
 	switch {
 	case response.Granted && k.role.isHolder() && !wasInterrupted:
 		return k.role

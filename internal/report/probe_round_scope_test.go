@@ -26,15 +26,15 @@ func newDrainFixture() *drainFixture {
 	return f
 }
 
-// runWave starts the next wave, and returns its holdouts or "last" after the given answers. Those are names, with the
+// runProbeRound starts the next probe round, and returns its blocking routers or "last" after the given answers. Those are names, with the
 // suffix ":routes" for a router that has the key, ":sent" for one that is not quiescent, or both.
-func (f *drainFixture) runWave(answers string) string {
+func (f *drainFixture) runProbeRound(answers string) string {
 	probe := &f.gate.Probe
-	probe.PreviousWave, probe.Wave = probe.Wave, probe.Wave+1
+	probe.PreviousProbeRound, probe.ProbeRound = probe.ProbeRound, probe.ProbeRound+1
 	f.SetProbes(64501, []api.GateQuery{f.gate}, f.now, f.now.Add(testCycle))
 	for _, text := range strings.Fields(answers) {
-		answer := api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: strings.Count(text, ":routes")}
-		answer.Quiescent = probe.PreviousWave != 0 && !strings.Contains(text, ":sent")
+		answer := api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, RouteCount: strings.Count(text, ":routes")}
+		answer.Quiescent = probe.PreviousProbeRound != 0 && !strings.Contains(text, ":sent")
 		f.sequence++
 		report := buildSessionReport(text[:1], f.sequence, chainPeers[text[:1]]...)
 		report.Answers = []api.ProbeAnswer{answer}
@@ -45,12 +45,12 @@ func (f *drainFixture) runWave(answers string) string {
 	if evidence.Quiescent {
 		return "last"
 	}
-	return strings.Join(slices.Sorted(slices.Values(listNames(evidence.Holdouts))), " ")
+	return strings.Join(slices.Sorted(slices.Values(listNames(evidence.BlockingRouters))), " ")
 }
 
-func TestWaveAwaitsOnlyRoutersThatMayHaveTheKey(t *testing.T) {
+func TestProbeRoundAwaitsOnlyRoutersThatMayHaveTheKey(t *testing.T) {
 	const heldAtE = "a b c d e:routes"
-	for name, waves := range map[string][][2]string{
+	for name, rounds := range map[string][][2]string{
 		"no failure":                 {{"a b c d e", ""}, {"a b c d e", "last"}},
 		"failure before wave 2":      {{"a b c d e", ""}, {"b c d e", "a"}, {"", "a b"}},
 		"failure after two waves":    {{heldAtE, "e"}, {heldAtE, "e"}, {"d e:routes", "e"}, {"e", "last"}},
@@ -60,15 +60,15 @@ func TestWaveAwaitsOnlyRoutersThatMayHaveTheKey(t *testing.T) {
 		"a released router has it":   {{heldAtE, "e"}, {heldAtE, "e"}, {"a:routes:sent b c d e", "a"}, {"", "a b"}},
 	} {
 		f := newDrainFixture()
-		for index, wave := range waves {
-			assert.Equal(t, wave[1], f.runWave(wave[0]), "%s: wave %d", name, index+1)
+		for index, round := range rounds {
+			assert.Equal(t, round[1], f.runProbeRound(round[0]), "%s: wave %d", name, index+1)
 		}
 	}
 }
 
-func TestNewLeaderEndsNoDrainAfterOneWave(t *testing.T) {
+func TestNewLeaderEndsNoDrainAfterOneProbeRound(t *testing.T) {
 	f := newDrainFixture()
-	f.gate.Probe.Wave = 7
-	assert.Empty(t, f.runWave("a b c d e"))
-	assert.Equal(t, "last", f.runWave("a b c d e"))
+	f.gate.Probe.ProbeRound = 7
+	assert.Empty(t, f.runProbeRound("a b c d e"))
+	assert.Equal(t, "last", f.runProbeRound("a b c d e"))
 }

@@ -9,11 +9,11 @@ import (
 )
 
 // missedHeartbeatCount is the number of poll intervals without a report after which the silence,
-// and not the content of the last report, is the cause of a holdout.
+// and not the content of the last report, is the cause of a blocking router.
 const missedHeartbeatCount = 3
 
-// maxNamedHoldouts bounds each list of routers in api.GateEvidence.
-const maxNamedHoldouts = 16
+// maxNamedBlockingRouters bounds each list of routers in api.GateEvidence.
+const maxNamedBlockingRouters = 16
 
 var nextSteps = map[string]string{
 	api.CauseSilent:       `check that the router runs, then its caches with "view show" and their connection to the repository`,
@@ -31,8 +31,8 @@ var nextSteps = map[string]string{
 	api.CauseNoRTRSession: "restart the router's RTR session to a cache's tcp_listen",
 }
 
-func newHoldout(id routerID, cause, reason string) api.Holdout {
-	return api.Holdout{ASN: id.asn, Router: id.name, Cause: cause, Reason: reason, NextStep: nextSteps[cause]}
+func newBlockingRouter(id routerID, cause, reason string) api.BlockingRouter {
+	return api.BlockingRouter{ASN: id.asn, Router: id.name, Cause: cause, Reason: reason, NextStep: nextSteps[cause]}
 }
 
 func (a *Aggregator) isHeartbeatOverdue(silence time.Duration) bool {
@@ -40,48 +40,48 @@ func (a *Aggregator) isHeartbeatOverdue(silence time.Duration) bool {
 }
 
 // describeRouter explains why a router holds the gate or is skipped by it.
-func (e *gateEvaluation) describeRouter(v *vertex) api.Holdout {
-	var holdout api.Holdout
+func (e *gateEvaluation) describeRouter(v *vertex) api.BlockingRouter {
+	var blockingRouter api.BlockingRouter
 	answer := v.getAnswer(e.query.Probe, e.number)
 	switch current := e.getPresence(v); {
 	case current == presenceExempt:
-		holdout = newHoldout(v.record.id, api.CauseExempt, "the federation has exempted it from the gates")
+		blockingRouter = newBlockingRouter(v.record.id, api.CauseExempt, "the federation has exempted it from the gates")
 	case !v.hasReported || current != presenceReporting:
-		holdout = e.describeSilence(v.record, e.now.Sub(v.lastReportAt), e.now)
+		blockingRouter = e.describeSilence(v.record, e.now.Sub(v.lastReportAt), e.now)
 		if e.query.Silent != api.SilentAwaited && !e.isSkipped(groupKey{presence: current, isStale: v.hasReported && !v.report.Fresh}) {
-			holdout.WaitEndsAt = v.lastReportAt.Add(e.cycle.FreshnessLimit())
+			blockingRouter.WaitEndsAt = v.lastReportAt.Add(e.cycle.FreshnessLimit())
 		}
 	default:
 		cause, reason := v.describeReport(e.query, answer)
-		holdout = newHoldout(v.record.id, cause, reason)
+		blockingRouter = newBlockingRouter(v.record.id, cause, reason)
 	}
-	if e.query.Probe.Wave != 0 {
-		holdout.RouteCount = max(answer.RouteCount, 0)
+	if e.query.Probe.ProbeRound != 0 {
+		blockingRouter.RouteCount = max(answer.RouteCount, 0)
 	}
-	return holdout
+	return blockingRouter
 }
 
 // describeHidingRouter explains why the extent of a router's island is unknown.
-func (e *gateEvaluation) describeHidingRouter(v *vertex) api.Holdout {
+func (e *gateEvaluation) describeHidingRouter(v *vertex) api.BlockingRouter {
 	if v.hasForeignPeer {
-		return newHoldout(v.record.id, api.CauseForeignPeer, "has or recently had a BGPsec peer that does not report")
+		return newBlockingRouter(v.record.id, api.CauseForeignPeer, "has or recently had a BGPsec peer that does not report")
 	}
 	return e.describeSilence(v.record, e.now.Sub(v.lastReportAt), e.now)
 }
 
-func (a *Aggregator) describeSilence(record *routerRecord, silence time.Duration, now time.Time) api.Holdout {
+func (a *Aggregator) describeSilence(record *routerRecord, silence time.Duration, now time.Time) api.BlockingRouter {
 	reason := fmt.Sprintf("has not reported for %s: ", silence.Round(time.Second))
 	switch {
 	case len(record.caches) == 0:
-		return newHoldout(record.id, api.CauseSilent, reason+"it is down, or it or its caches are cut off")
+		return newBlockingRouter(record.id, api.CauseSilent, reason+"it is down, or it or its caches are cut off")
 	case a.countLiveCaches(record, now) == 0:
-		return newHoldout(record.id, api.CauseCachesSilent, reason+"its caches are down or cut off from the repository")
+		return newBlockingRouter(record.id, api.CauseCachesSilent, reason+"its caches are down or cut off from the repository")
 	}
-	return newHoldout(record.id, api.CauseSilent, reason+"its cache is connected, so the router is down, paused or cut off from it")
+	return newBlockingRouter(record.id, api.CauseSilent, reason+"its cache is connected, so the router is down, paused or cut off from it")
 }
 
 func (s *routerState) describeReport(query api.GateQuery, answer api.ProbeAnswer) (cause, reason string) {
-	position, details, isDrain := s.report.Position, s.getDetails(), query.Probe.Wave != 0
+	position, details, isDrain := s.report.Position, s.getDetails(), query.Probe.ProbeRound != 0
 	positions := fmt.Sprintf("view is at epoch %d serial %d, expected epoch %d serial %d",
 		position.Epoch, position.Serial, query.Position.Epoch, query.Position.Serial)
 	backlog := fmt.Sprintf("%d routes are queued for peer %s", details.QueuedCount, details.SlowestPeer)
@@ -107,11 +107,11 @@ func (s *routerState) describeReport(query api.GateQuery, answer api.ProbeAnswer
 	}
 }
 
-func (e *gateEvaluation) describeStalledPeer(v *vertex) api.Holdout {
+func (e *gateEvaluation) describeStalledPeer(v *vertex) api.BlockingRouter {
 	for _, stalled := range v.getDetails().StalledPeers {
 		if stalled.Key == e.query.Probe.Key {
-			return newHoldout(v.record.id, api.CauseStalledPeer, "peer "+stalled.Peer+" has not re-signed its routes")
+			return newBlockingRouter(v.record.id, api.CauseStalledPeer, "peer "+stalled.Peer+" has not re-signed its routes")
 		}
 	}
-	return newHoldout(v.record.id, api.CauseStalledPeer, "its peers have not re-signed under more keys than it can list")
+	return newBlockingRouter(v.record.id, api.CauseStalledPeer, "its peers have not re-signed under more keys than it can list")
 }

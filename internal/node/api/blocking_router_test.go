@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestDecodedHoldoutHasABoundedReason(t *testing.T) {
-	content, err := json.Marshal(Rollover{Skipped: []Holdout{{ASN: 64501, Router: "edge", Reason: strings.Repeat("z", 3<<20)}}})
+func TestDecodedBlockingRouterHasABoundedReason(t *testing.T) {
+	content, err := json.Marshal(Rollover{Skipped: []BlockingRouter{{ASN: 64501, Router: "edge", Reason: strings.Repeat("z", 3<<20)}}})
 	require.NoError(t, err)
 	var decoded Rollover
 	require.NoError(t, json.Unmarshal(content, &decoded))

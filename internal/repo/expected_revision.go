@@ -1,16 +1,16 @@
 package repo
 
-// writeBasis identifies all that the validation of a member's log write reads, beside the preconditions of its parts. A command
+// memberRevision identifies all that the validation of a member's log write reads, beside the preconditions of its parts. A command
 // that states one may be built without a confirmed read: it applies only if no write that the proposer lacked has changed that.
 // Its fields are equal on all replicas.
-type writeBasis struct {
+type memberRevision struct {
 	AnchorSerial, TrustVersion, AnchorRolloverVersion, FederationPosition, NoticesVersion uint64
 	MemberSerial, MemberRolloverVersion, MemberPosition, RouterListVersion                uint64
 }
 
-func (s *state) getWriteBasis(asn uint32) writeBasis {
+func (s *state) getMemberRevision(asn uint32) memberRevision {
 	member := s.getPublisher(asn)
-	return writeBasis{
+	return memberRevision{
 		AnchorSerial: s.getPublisher(0).LastSerial, TrustVersion: s.Trust.Version, AnchorRolloverVersion: s.Trust.Rollovers[0].Version,
 		FederationPosition: s.Ledger.GetMember(0).LastPosition, NoticesVersion: s.Ledger.GetNoticesVersion(),
 		MemberSerial: member.LastSerial, MemberRolloverVersion: s.Trust.Rollovers[asn].Version,
@@ -18,12 +18,12 @@ func (s *state) getWriteBasis(asn uint32) writeBasis {
 	}
 }
 
-// addWriteBasis reports whether the basis covers proposal, which was built on s. It covers neither the federation's writes,
+// addExpectedRevision reports whether the revision covers proposal, which was built on s. It covers neither the federation's writes,
 // nor the quotas that members share.
-func (s *state) addWriteBasis(proposal *command) bool {
+func (s *state) addExpectedRevision(proposal *command) bool {
 	if proposal == nil || proposal.ASN == 0 || proposal.Log == nil || proposal.classifyWrite() == classROA {
 		return false
 	}
-	proposal.Basis = new(s.getWriteBasis(proposal.ASN))
+	proposal.ExpectedRevision = new(s.getMemberRevision(proposal.ASN))
 	return true
 }

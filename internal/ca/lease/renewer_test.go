@@ -11,8 +11,8 @@ import (
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
-func createKeeper(state State) *Keeper {
-	k := NewKeeper("this", state)
+func createRenewer(state State) *Renewer {
+	k := NewRenewer("this", state)
 	k.options = Options{Repository: &publication.Client{}, Duration: time.Minute, SaveState: func(State) error { return nil }}
 	return k
 }
@@ -23,7 +23,7 @@ func createResponse(holder string, version uint64) api.LeaseResponse {
 }
 
 func TestStandbyCountsOnlyTimeInWhichTheHolderCouldRenew(t *testing.T) {
-	k := createKeeper(State{})
+	k := createRenewer(State{})
 	now := time.Now()
 	isExpiredAfter := func(delay time.Duration, version uint64, err error) bool {
 		now = now.Add(delay)
@@ -50,7 +50,7 @@ func TestOnlyARestartFromTheSameDataDirectoryIsNoTakeover(t *testing.T) {
 		{State{Lease: api.Lease{LeaseID: granted.Predecessor}, IsStandby: true}, true},
 		{State{}, true},
 	} {
-		k := createKeeper(test.state)
+		k := createRenewer(test.state)
 		require.Equal(t, test.state.IsStandby, k.applyResult(granted, nil, time.Now()))
 		require.Equal(t, test.isTakeover, k.WaitForLease(t.Context()))
 		require.True(t, k.applyResult(createResponse("this", 3), nil, time.Now()),
@@ -60,7 +60,7 @@ func TestOnlyARestartFromTheSameDataDirectoryIsNoTakeover(t *testing.T) {
 }
 
 func TestProcessAtTheHoldersAddressDoesNotWaitForExpiry(t *testing.T) {
-	k := createKeeper(State{})
+	k := createRenewer(State{})
 	require.False(t, k.applyResult(createResponse("this", 7), nil, time.Now()))
 	require.EqualValues(t, 7, k.buildRequest().ReplacedVersion)
 }
