@@ -3,7 +3,7 @@
 One entry per design decision: the problem, the options, the numbers and what failed. Entries describe the code as it was then, and
 their figures are from that time. The [manual](../README.md#manual) describes the present. Reviews were made by models.
 
-Each `bug-*.md` covers one bug: how it showed, its cause, its fix or the attempts, its test and the cost.
+Each `bugs/*.md` covers one bug: how it showed, its cause, its fix or the attempts, its test and the cost.
 The [known issues](../knownissues/README.md) list the open ones. A duplicate or a remainder may share the entry of another bug.
 The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one of them is on record.
 

@@ -2,9 +2,9 @@
 
 **Problem.** A reload applied import policies, export policies, originations and ROA sources one after another, and a ROA change reached the
 export rules before the selection. v0.3.0 hid most intermediate states by pausing senders and the kernel writer. The pause also held back withdrawals
-([367](bug-reload-of-tag-policies-leaks-routes.md)), so it had two timeouts, beyond which routes were lost or leaked
-([429](bug-reload-of-roa-source-withdraws-routes.md), [465](bug-reload-timeout-leaks-invalid-route.md)). A ROA change had no pause at all
-([450](bug-roa-change-precedes-new-selection.md)). Bugs 410, 411, 447, 451, 457 and 462 came from that pause.
+([367](bugs/reload-of-tag-policies-leaks-routes.md)), so it had two timeouts, beyond which routes were lost or leaked
+([429](bugs/reload-of-roa-source-withdraws-routes.md), [465](bugs/reload-timeout-leaks-invalid-route.md)). A ROA change had no pause at all
+([450](bugs/roa-change-precedes-new-selection.md)). Bugs 410, 411, 447, 451, 457 and 462 came from that pause.
 
 **Choice.**
 
@@ -13,11 +13,11 @@ export rules before the selection. v0.3.0 hid most intermediate states by pausin
   Holding all costs one pointer per 4,096 prefixes; finding the affected ones first would need a scan under the write lock.
 - A migration imports the affected routes of a chunk of prefixes again, about 512, across all peers, and stores them in the transaction that releases those
   prefixes. That transaction also imports the predecessors of pending routes again, applies originations and drops the routes of removed peers. A held prefix whose selected route changes is taken first.
-- The migration takes no receiver's mutex, so a flooding peer cannot delay it ([457](bug-reload-pause-waits-for-busy-peer.md)). A route that the peer changed
+- The migration takes no receiver's mutex, so a flooding peer cannot delay it ([457](bugs/reload-pause-waits-for-busy-peer.md)). A route that the peer changed
   between the read and the commit is imported again inside the transaction. Only routes that were rejected before need signatures verified.
 - A batch that started under an earlier generation commits, and holds its prefixes for another import. Nothing waits for batches in progress.
 - Removed peers' sessions end before the switch, so that a hung one holds nothing. The prefixes that cover next hops migrate first: without that,
-  `reload-withdraws-recursive-routes` lost 10,000 of 10,000 routes ([410](bug-reload-pause-delays-next-hop-resolution.md)).
+  `reload-withdraws-recursive-routes` lost 10,000 of 10,000 routes ([410](bugs/reload-pause-delays-next-hop-resolution.md)).
 
 **Options that were not built.**
 

@@ -11,7 +11,7 @@ holders that push what the repository lacks. [member-log](member-log.md) and [fe
 |---|---|---|
 | Does the ledger stay? | Replace it by the folds; derive it from the commits | Derived, in the same Raft entry. `key report`, the revocation records and v0.3.0 CAs read it, and it also has what no authority signs. |
 | Does a commit name its objects? | Hashes in the commit; none | None. The manifest is signed by the same key, and a reissue would be an event. |
-| How does an operator's emergency enter a signed log? | Beside the log; signed with the TLS key; unsigned | Unsigned, and only four restricting kinds. It moves the head, so no commit of the CA overtakes it. A TLS signature cannot be verified after its root is retired, so only a cache's push [needs one](bug-cache-pushes-unsigned-commit.md). |
+| How does an operator's emergency enter a signed log? | Beside the log; signed with the TLS key; unsigned | Unsigned, and only four restricting kinds. It moves the head, so no commit of the CA overtakes it. A TLS signature cannot be verified after its root is retired, so only a cache's push [needs one](bugs/cache-pushes-unsigned-commit.md). |
 | Which keys does a reader trust? | A chain of delegations; the last signature only | The last: its hash covers the rest, and the lease's holder signs again after a key change. A replaced key counts [only with a MAC](replaced-signers.md). |
 | Who replays after a fork? | The holder; the repository keeps the lost commits for any CA | The repository. A cache has no key, and two holders would each take the other's replay for a conflict. |
 | Where does a large commit go? | A second upload request; pieces made by the replica | Pieces of 512 KiB, so the client has one request. |

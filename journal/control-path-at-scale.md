@@ -62,7 +62,7 @@ Keys drained a few at a time, so every cache and router processed a new view of 
 - The postponement ended after a second without re-signs, so an emergency's pause ended it everywhere. It now outlasts the pause, and its timeout grows by 10 ms for each key.
 - A router's pause between passes grows to 1.8 s at 1,700 probes. The leader checks scheduled gates every 20 ms, where it had spent 23% of a core.
 
-The fix of [bug 453](bug-postponement-drops-resigned-routes.md) later removed that extension of the postponement. Builds B and C were measured with it.
+The fix of [bug 453](bugs/postponement-drops-resigned-routes.md) later removed that extension of the postponement. Builds B and C were measured with it.
 
 ## Build C: waits behind the storm
 

@@ -16,7 +16,7 @@ Every audit passed. The fixes were not measured one by one.
 A packed storm takes about 8% longer. In the first run of b8fc1ff the virtual CPUs waited 160 s for their host, against at most 20 s in the others.
 
 The commands take longer because a lab counts as converged only once the routes that stand in for iBGP withdrawals
-([bug 63](bug-full-mesh-loses-routes-when-signing-resumes.md)) have expired. With 20,000 prefixes, each wait for convergence grew by about 7 s, during which
+([bug 63](bugs/full-mesh-loses-routes-when-signing-resumes.md)) have expired. With 20,000 prefixes, each wait for convergence grew by about 7 s, during which
 all best routes were already selected. That cause is inferred from the period and from the routers' queue counts.
 
 ## At 2bdbb0d

@@ -22,7 +22,7 @@ traced, the CA requested the revocation 1.3 and 2.5 s after the start, and its p
 
 - `retained_origins_outlive_anchor_disk_and_key` sent a command 27 ms after restarting the trust anchor, which did not listen yet. It now waits for the listener.
 - `TestRound/bgpsec` with seed 4270216713 had two emergencies beyond 0.6 cycle, beside seven other labs on eight cores, and again alone on two.
-  Their new keys took 1 to 2 s to publish, after which [bug 60's fix](bug-late-emergency-switch-shortens-drain.md) grants the whole drain. The limit is unchanged, and
+  Their new keys took 1 to 2 s to publish, after which [bug 60's fix](bugs/late-emergency-switch-shortens-drain.md) grants the whole drain. The limit is unchanged, and
   `TestRound` no longer overlaps the fault cases. On 17 cores that seed met the limit.
 - That third run failed otherwise, under "no session is reset". A router's view was stale for 0.15 s, so it restarted the session of the peer that sends
   forgeries, as the manual allows. The checker accepts that only if one of its samples shows the fallback, which lasted 20 ms. The check is

@@ -34,18 +34,18 @@ Each resolution was compared with the pages and, where an identifier is named, w
 | No. | True? | Weaker? | Evidence |
 |---|---|---|---|
 | 1 | Incomplete | Yes | The listener serves a read for two cycles, and the router adds two. P4 and the README did not name those four cycles, and now do. |
-| 2 | Incomplete | In part | `mayRestore` keeps a recorded revocation. But [bug 11](bug-disk-rollback-restores-revoked-key.md), [bug 283](bug-recovery-without-holders-restores-revoked-key.md) and the remainder of [bug 29](bug-standard-cache-failover-restores-revoked-key.md) restore keys. P1, P4 and the page on views now allow for them. |
+| 2 | Incomplete | In part | `mayRestore` keeps a recorded revocation. But [bug 11](bugs/disk-rollback-restores-revoked-key.md), [bug 283](bugs/recovery-without-holders-restores-revoked-key.md) and the remainder of [bug 29](bugs/standard-cache-failover-restores-revoked-key.md) restore keys. P1, P4 and the page on views now allow for them. |
 | 3 | Yes | Yes | `evaluateViewGate` ignores routers that cannot report in an emergency. Only the text changed. |
 | 4 | Yes | Yes | `computeEmergencyDrainDeadline` waits for the hold time. Only the text changed. |
 | 5 | Yes | Yes | The command's own ledger entry narrows the gap, and bug 55 is open. |
-| 6 | Yes | Yes | The weaker page prevailed, and [bug 60](bug-late-emergency-switch-shortens-drain.md) added up to 0.4 cycle after a slow publication. |
+| 6 | Yes | Yes | The weaker page prevailed, and [bug 60](bugs/late-emergency-switch-shortens-drain.md) added up to 0.4 cycle after a slow publication. |
 | 7 | Yes | No | `DeriveKey` uses the TLS authority's secret, not the leaked key. |
-| 8 | Yes | Yes | [Bug 155](bug-recovery-undoes-end-origins-of-expiring-member.md) is fixed, but the promise now needs a surviving copy. [Bug 324](bug-cache-serves-ended-origins.md) is open. |
+| 8 | Yes | Yes | [Bug 155](bugs/recovery-undoes-end-origins-of-expiring-member.md) is fixed, but the promise now needs a surviving copy. [Bug 324](bugs/cache-serves-ended-origins.md) is open. |
 | 9 | Yes | Yes | The parser drops the signatures above `bgpsec.MaxHops`. P1 gained an exception. |
 | 10 | Yes | Yes | `RetiredKeyTimeout` is 1.5 cycles, within P4. Dropping the routes at once would break P2. |
 | 11 | **No** | No | The command page had been right. In a router test, `explainSignature` gave `withdrawn-key` for an expired key; its stored route was `invalid` and a new one `pending`. Both pages are corrected. |
 | 12 | Yes | No | The record is stored in `withdrawn-keys.json`. |
-| 13 | Yes | In part | `listAllowedKeys` accepts a degraded view, but not a stale one. [Bug 39](bug-fallback-admits-revoked-route.md) is open. |
+| 13 | Yes | In part | `listAllowedKeys` accepts a degraded view, but not a stale one. [Bug 39](bugs/fallback-admits-revoked-route.md) is open. |
 | 14 | Incomplete | Yes | `MaxRetiredKeyCount` is 8,192. P2 did not say that a key beyond the list loses its routes at once, and now does. |
 | 15 | Yes | In part | `FitUpdateToPreviousRelease` fixes it. The changelog's sentence also gained a condition. |
 | 16 | Yes | Yes | Only the README changed. |

@@ -21,7 +21,7 @@ With the relay, keys reach every router that routes reach, so almost nothing is 
 | A fallback with an import policy that rejects unsigned routes | None | It now affects the whole session, so it would lose all of that peer's routes to gain a few. |
 | A fallback during the restart deferral | Restart the session before any UPDATE is sent, which leaves the peer's retention alone | An early End-of-RIB per peer, which cost the first peer the others' routes (200). |
 | A stale router's first table | It follows the peer's first list, which an empty message ends | No wait: a restarted neighbour advertised a revoked route for a round trip, in the black-box case `revoked_signer_relays_revoked_route`. A timer, as before. |
-| An iBGP withdrawal that can [overtake its replacement](bug-full-mesh-loses-routes-when-signing-resumes.md) | The best external route stays until the receiver confirms, per prefix, that it has the replacement | A longer timer: no value covers a backlog, or a replacement that is pending. Advertising it for good: a peer that does not rank by signatures may select it, and loop. Delaying withdrawals at the receiver: it slows real ones. A flush of the third router's queues: it misses pending routes and reflectors. |
+| An iBGP withdrawal that can [overtake its replacement](bugs/full-mesh-loses-routes-when-signing-resumes.md) | The best external route stays until the receiver confirms, per prefix, that it has the replacement | A longer timer: no value covers a backlog, or a replacement that is pending. Advertising it for good: a peer that does not rank by signatures may select it, and loop. Delaying withdrawals at the receiver: it slows real ones. A flush of the third router's queues: it misses pending routes and reflectors. |
 
 A v0.3.0 neighbour is offered none of the deleted feature bits, and so treats the router as a standard peer with graceful restart.
 
@@ -33,7 +33,7 @@ On a machine with ten times more runnable threads than cores:
 |---|---|
 | Counting 950,000 retired routes for a status query | 19 to 24 ms under the table's read lock, in five runs |
 | Withdrawals at the third router in `full-mesh-loses-routes-when-signing-resumes` (20,000 prefixes, twice) | 40,000 without the iBGP query, and 0 with it |
-| The emergency of `first-key-delays-unrelated-emergency` | 8.4 s on 8 cores; it was 27.5 s on an idle machine. That was [half of the fix](bug-first-key-delays-unrelated-emergency.md). |
+| The emergency of `first-key-delays-unrelated-emergency` | 8.4 s on 8 cores; it was 27.5 s on an idle machine. That was [half of the fix](bugs/first-key-delays-unrelated-emergency.md). |
 
 ## Found on the way
 

@@ -7,9 +7,9 @@ is the one that cannot know their state. The list of missing keys carried the st
 
 | Bug | Why the list failed |
 |---|---|
-| [247](bug-cut-off-peer-supplies-revoked-route-to-new-router.md) | A router without a record of the revocation cannot name the key. |
-| [259](bug-second-stale-router-hides-revoked-route.md) | The list crosses one session, since passing it on would let any peer remove routes elsewhere. |
-| [404](bug-stale-router-withholds-retired-key.md) | No reporting router knew that it used the key, so the drain ended. |
+| [247](bugs/cut-off-peer-supplies-revoked-route-to-new-router.md) | A router without a record of the revocation cannot name the key. |
+| [259](bugs/second-stale-router-hides-revoked-route.md) | The list crosses one session, since passing it on would let any peer remove routes elsewhere. |
+| [404](bugs/stale-router-withholds-retired-key.md) | No reporting router knew that it used the key, so the drain ended. |
 
 ## Choice
 

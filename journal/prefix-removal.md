@@ -14,7 +14,7 @@ A ROA is invalid as a whole once its CA loses one of its prefixes. Above 256 pay
 Only the last was built. The repository, not the member, says when a removal is prepared, so a small member's
 stopped CA delays nothing. It also refuses a new shared ROA, since a CA may have been signing one when the announcement came.
 That check is made at validation: a publication validated before the announcement and committed after the trust
-anchor's query could still pass, and its CA would then reissue the ROA as before. [A later fix](bug-delayed-publication-keeps-shared-roa.md) ended that.
+anchor's query could still pass, and its CA would then reissue the ROA as before. [A later fix](bugs/delayed-publication-keeps-shared-roa.md) ended that.
 
 A stopped CA forces a choice between the removal and the other prefixes' routes. The routes win for one manifest
 lifetime, after which its ROAs have expired anyway. A v0.1.0 CA ignores announcements, and has the same delay.

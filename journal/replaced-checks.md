@@ -20,15 +20,15 @@ It now waits, as `TestScheduledSwitchWaitsForACutOffRouterUntilItHealsOrDies` an
 With `allow_fallback` in that request and no other change, each passed its one run: no withdrawal for 63 to 65, and no route after 1.5 cycles for 38.
 
 The script of bug 68 passes without that bug's fix too. Its route is under the peer's own key, whose revocation the router now
-[ignores](bug-peer-under-own-revoked-key-stays-in-use.md), and it takes its own timeout for a late withdrawal.
+[ignores](bugs/peer-under-own-revoked-key-stays-in-use.md), and it takes its own timeout for a late withdrawal.
 
 | Script | Earlier replacement | As strict? | Added |
 |---|---|---|---|
-| [`full-mesh-loses-routes-when-signing-resumes`](bug-full-mesh-loses-routes-when-signing-resumes.md) (63) | `TestBetterIBGPRouteDoesNotWithdrawASignedRouteAtOnce` | No: it counts no withdrawals. | `TestIBGPWithdrawalWaitsForTheFallbackOfACutOffPeer` times the first withdrawal. |
-| [`reflector-clusters-lose-routes-in-rollover`](bug-reflector-clusters-lose-routes-in-rollover.md) (64) | `TestReflectorSendsItsClientsRouteInPlaceOfWithdrawal` | The same | Its case with a client's route |
-| [`fallback-end-drops-routes-at-cut-off-router`](bug-fallback-end-drops-routes-at-cut-off-router.md) (65) | That of bug 63 | No: it passed with a period of a quarter of the refresh timeout. | The same test, which fails with that period |
-| [`retired-key-routes-stay-in-use`](bug-retired-key-routes-stay-in-use.md) (38) | `TestRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation`, `TestRoutesOfAPeerThatNeverResignsGoWithTheRequest` | For a Pathseal peer. The second has the script's standard peer, but allows 20 cycles. | `TestRequestForRetiredKeyEndsWithItsRetention`, for both kinds of peer |
-| [`reload-expires-retired-route`](bug-reload-expires-retired-route.md) (68) | `TestImportReloadKeepsRoutesUnderARetiredKey` | No: it checks neither the route's lifetime nor `peer drain`. | `TestReloadAndPeerDrainKeepTheTimeoutOfARetiredKey` requires 1.4 cycles, where the script required 1.3. |
+| [`full-mesh-loses-routes-when-signing-resumes`](bugs/full-mesh-loses-routes-when-signing-resumes.md) (63) | `TestBetterIBGPRouteDoesNotWithdrawASignedRouteAtOnce` | No: it counts no withdrawals. | `TestIBGPWithdrawalWaitsForTheFallbackOfACutOffPeer` times the first withdrawal. |
+| [`reflector-clusters-lose-routes-in-rollover`](bugs/reflector-clusters-lose-routes-in-rollover.md) (64) | `TestReflectorSendsItsClientsRouteInPlaceOfWithdrawal` | The same | Its case with a client's route |
+| [`fallback-end-drops-routes-at-cut-off-router`](bugs/fallback-end-drops-routes-at-cut-off-router.md) (65) | That of bug 63 | No: it passed with a period of a quarter of the refresh timeout. | The same test, which fails with that period |
+| [`retired-key-routes-stay-in-use`](bugs/retired-key-routes-stay-in-use.md) (38) | `TestRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation`, `TestRoutesOfAPeerThatNeverResignsGoWithTheRequest` | For a Pathseal peer. The second has the script's standard peer, but allows 20 cycles. | `TestRequestForRetiredKeyEndsWithItsRetention`, for both kinds of peer |
+| [`reload-expires-retired-route`](bugs/reload-expires-retired-route.md) (68) | `TestImportReloadKeepsRoutesUnderARetiredKey` | No: it checks neither the route's lifetime nor `peer drain`. | `TestReloadAndPeerDrainKeepTheTimeoutOfARetiredKey` requires 1.4 cycles, where the script required 1.3. |
 
 Each added test failed in a build without the respective fix, and so did the earlier router tests of bugs 38, 63, 64 and 68.
 They check one router. None races several borders with 20,000 prefixes, as the scripts of bugs 63 and 64 do.

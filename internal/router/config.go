@@ -64,7 +64,7 @@ type Config struct {
 	ConnectRetry config.Duration  `toml:"connect_retry,omitempty"`
 	// AllowLongTimers accepts timers with which legacy peers keep a failed router's revoked routes beyond two cycles. It is for labs,
 	// whose cycles of seconds would otherwise need hold times that a busy machine misses.
-	// See journal/bug-legacy-router-keeps-revoked-route.md.
+	// See journal/bugs/legacy-router-keeps-revoked-route.md.
 	AllowLongTimers bool `toml:"allow_long_timers,omitempty"`
 	// ViewWait is how long the router waits for a fresh view and its signing key before it starts BGP.
 	ViewWait config.Duration `toml:"view_wait,omitempty"`

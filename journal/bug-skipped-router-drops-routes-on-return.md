@@ -1,26 +1,0 @@
-# Open bug 72: a skipped router drops routes on its return
-
-A model tester found it. A router that the drain skipped, and that returns over 1.5 cycles after the revocation, drops the routes that are not re-signed yet.
-
-**Cause.** `retainedKeys.addKeys` counts the 1.5 cycles from the revocation.
-
-**Attempt.** Counting them from the return of a router whose view was stale made the script pass. But the router then advertises those routes unsigned.
-With a second router behind it, whose view was fresh throughout and which had dropped them on time, all 100 routes were in use there again from 2.6 to 3.8
-cycles after the revocation. That breaks P4, which comes before P2, so the change was not kept.
-
-| Other option | Why not |
-|---|---|
-| Withhold the routes from peers that name the key | Once the router has asked its own peer for them unsigned, it no longer knows their keys. |
-| Withhold them from every BGPsec peer | Those peers still lose them, including one that was cut off too. |
-| Let the drain wait for every cut-off router | A key must also be withdrawn while caches are partitioned. |
-
-The expected-failure test is [its script](../knownissues/scripts/skipped-router-drops-routes-on-return).
-
-**Narrowed by the relay.** With one Pathseal peer that has a path to a cache, the router reports and the drain waits for it
-([script](../knownissues/scripts/stale-router-withholds-retired-key)). What is left needs a router without caches whose peers are all another vendor's or cut off.
-
-**Why no fix exists there.** No message of such a router reaches the federation, so the CA cannot tell it from a dead one and must revoke in the end. Its peer's re-sign
-can come later than any such bound. If the router returns in between, over two cycles after the revocation, it is reachable and holds only routes under the revoked key:
-P4 forbids using them, and P2 dropping them. Taking them unsigned beforehand changes nothing, since they still depend on that key.
-
-The argument covers a return after two cycles. From 1.5 to 2 cycles the loss is the price of the time that P4 needs for the withdrawal to spread.
