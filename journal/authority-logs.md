@@ -63,3 +63,83 @@ A log file with one fsync per entry would halve that. It was not built, because 
 The repository needs no separate adapter for a member on v0.3.0: its publications and ledger entries pass the same observer and rules as a commit's, and revocation
 records derive from the ledger. Only these exist for that release: `/v1/roster`, a CA's use of `/v1/ledger/append`, `leaseState.FirstUnmerged`,
 `replacement_conflict.go`, `previous_notices.go` and the fallback in `PushEntries`. They need the replica's private state, so they are not a package.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Commits
+
+A **commit** holds events, a revision and the hash of the commit before. The authority signs it with its CA key, so a replica cannot
+dictate what a CA certifies. A CA accepts the signature of a replaced key only with a MAC, whose secret it derives at its start from `tls-authority.json`.
+The repository applies a commit together with the CA's objects, record and list of routers, as one Raft entry
+or not at all.
+
+| The write is refused if | The CA then |
+|---|---|
+| Another commit has come first | Reads it, and decides again |
+| It changes objects, the record or the routers without the current lease | Becomes a standby |
+| Its key is not certified for that enrolment, or is replaced or revoked | Raises `publication_failed` |
+| The ledger refuses an event, or the objects are inconsistent | Reports that refusal |
+
+An operator's emergency, quarantine, decommissioning or freeze needs no CA: the repository adds it to the log under the operator's
+TLS identity. Only a commit that the CA signs can lift one.
+
+A **checkpoint** is a commit with the whole state. The active CA writes one when the commits since the last have outgrown both that one and 64 KiB.
+Replicas keep a log from its last checkpoint but one.
+
+A member's events enrol and decommission routers, add and withdraw ROAs, set ASPAs, freeze and resume the schedule, issue and revoke router certificates,
+and record the history of keys, emergencies and quarantines. Its CA derives the first four from its files.
+The log also has the member's join tokens. Its first commit holds the routers and ROAs that a CA of v0.3.0 had published, or those of the file.
+
+### Holders
+
+| Holder | Keeps on disk |
+|---|---|
+| Every CA, active or standby | Its own log and the federation's, and its part of the ledger |
+| The active hosting process | The same for each of its members, with one copy of the federation's log. Its standby has what it held when it was last active. |
+| Every cache of the federation, in `archive/` of its data directory | Every log and object, the CA key rollovers, the TLS revocations and the trust anchor's key successions. It follows within a second. |
+| A replica that was absent from `repo recover` | Its whole earlier state, until that is merged |
+
+These copies are disposable: a holder reads a missing or damaged one again. `cache_archive_failed` says that a cache cannot save its
+archive, or that the repository does not accept part of it yet.
+
+### Recovery
+
+After `repo recover` or a rollback of every replica's disk, **an acknowledged write is lost only if no holder has it**.
+A holder that finds the repository behind it pushes the rest, whenever it starts. It needs no lease, and nothing waits for it.
+
+- Commits that continue the log are appended, and their events enter the ledger, marked `imported`.
+- If the authority has made other commits meanwhile, the log has **forked**. The repository keeps the lost commits, and a CA of that authority
+  commits their events again, in order. It skips an event whose subject, such as a router or a member, has changed since the fork, and logs that.
+  It never skips a revocation. If several recoveries have each lost a change of one subject, the first to return wins.
+- Objects return unless their CA has published later ones.
+
+After a rollback, also run `repo recover`: caches that have seen a later position wait for a new epoch.
+
+The repository merges only what an unrevoked identity pushes and a current key of the authority has signed last, under the ordinary quotas.
+A member's CA key whose replacement was lost too counts as current for seven days.
+A member can push only its own log and the federation's. No authority signs an operator's commit or the progress of a CA key rollover, so a replica
+**attests** them with its TLS key. A cache can return them only with that signature, while the replica's certificate is valid and unrevoked.
+
+### Limits and formats
+
+| Item | Limit |
+|---|---|
+| Commit | 32 MiB and 16,384 events. Above 512 KiB it passes through Raft in pieces, so that it delays no other member. |
+| Its events that enter the ledger | 4 MiB, counting 256 bytes and the texts for each |
+| Retained commits of a member | 4 MiB; or 128 MiB, while all larger logs together have at most 512 MiB |
+| Lost commits that wait for their replay | 48 MiB for each log |
+| Fork | Recognized within the last 4,096 revisions. If it precedes the retained commits, only revocations are replayed. |
+
+| Path | Caller | Purpose |
+|---|---|---|
+| `/v1/log/read` | CAs, operators, the federation's caches | The commits after a revision, with a long-poll of at most 20 seconds |
+| `/v1/log/commit` | The authority's CAs and operators | One write |
+| `/v1/log/push` | As for a read | Commits that the repository has lost |
+| `/v1/archive/{index,point,trust}` | The federation's caches | What has changed; objects and trust material that the repository has lost |
+
+The paths of the logs return status 501 until every replica is upgraded. A CA of v0.3.0 gets no lease once its authority has a log.
+
+A copy, `federation.log` or `asNUMBER-ENROLMENT.log`, is a file of checksummed frames with one commit each. A commit starts with the version byte 1, and
+is signed with RSA and SHA-256, and may end with an HMAC-SHA-256; an operator's ends with the attestation instead. `internal/authority/encoding.go` has the layout.

@@ -33,3 +33,44 @@ On 0.1.0, with real processes:
 
 Preset `small`, 10-minute cycles, another member's router killed, `rollover start r1 --emergency --all-keys --wait`,
 one run: 60 s in `stage`, 60 s in `drain`, and the line `revoked key` at 120.4 s.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Emergency
+
+An emergency has the same phases with deadlines, and may cost routes until they are re-signed. It starts
+at once, whatever is in progress, and revokes every earlier key of the router. Keys that the router
+held under a former name are revoked without a drain, and those retired in the last two cycles count as stolen. The
+runbook says which command to use.
+
+| Phase | Deadline |
+|---|---|
+| `stage` | None is needed for a staged standby. A new key (`--all-keys`) is staged for at most 0.1 cycle. A second emergency does not extend that. |
+| `switch` | A router that does not answer is retried for 5 s (a call times out after 10 s); one that answers has 0.1 cycle to switch. The keys are then revoked, and the router gets a key when it returns. |
+| `drain` | No progress for 0.1 cycle and for the holdouts' longest BGP hold time (`silence_timeout` if that is unknown); at most 0.5 cycle from the start of `switch`. A late switch can shorten that to 0.4; see below. Progress is fewer routes or holdouts left, more routers answering, queued output that is sent, or a holdout that retains routes for a restarting peer. |
+| `purge` | Two cycles. Routers that cannot report are not waited for. |
+
+Given a running CA and a repository quorum, the key is revoked within 0.6 cycle, and every view is current
+or stale two cycles later: 26 minutes. A publication of the new key that takes over 0.1 cycle can exceed that limit:
+
+| `switch` starts, in cycles after the emergency's start | The drain ends at the latest |
+|---|---|
+| Up to 0.1 | 0.5 cycle later |
+| 0.1 to 0.2 | 0.6 cycle after the emergency's start |
+| More than 0.2 | 0.5 cycle later |
+
+Once an emergency's probe reaches a router, re-signs through that
+network go before all others. Without push, the probe can take 0.1 cycle. While many keys roll, caches and routers
+batch probes, answers and reports for up to 0.5 s at each step. Those of emergencies on up to 16 keys at a time do not wait for that, for a
+burst of 32 messages and then four a second.
+
+An emergency with an `order` is part of a federation-wide one. It discards the standby and stages as above, but its `switch` and `drain` end only at
+`order_deadline`, and its probes are batched. If the router does not answer, the key drains without a switch. In an island of unknown extent the drain lasts at least 0.1 cycle.
+
+`--quarantine` revokes all of a router's keys at once and delivers none until the next `rollover start`.
+Only a command that began after the quarantine lifts it; an earlier one that is repeated fails with status 412.
+`pathseal key revoke SKI` revokes one key without draining; if it was active, the router then gets the standby.
+Whenever a router holds a revoked key, the CA also tells it to stop signing, in case its view is old.
+While it cannot, the status has `revoked_signing_ski` and the CA raises the critical alarm `revoked_key_in_use`.

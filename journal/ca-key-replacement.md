@@ -71,3 +71,54 @@ lets validators connect only to the name on port 443. An existing federation's a
 
 Encryption is to a public key, so that a scheduled backup needs no secret on the CA's host. It is not the
 default: the v0.1.0 invocation names no key, and one generated beside the CA would be lost with the host.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Replace a member's CA key
+
+With several CAs in reach, as in a lab, name one by its ASN. Repeating the command joins the rollover in
+progress. The phases follow RFC 6489:
+
+| Phase | Ends when |
+|---|---|
+| `prepare` | The new key has published an empty manifest and a CRL beside the old key's. |
+| `certify` | The trust anchor has published a certificate for it, with the old one's resources and expiry. Both keys have signed the request. |
+| `stage` | `--staging` has passed. |
+| `switch` | The new key has reissued every router certificate and ROA. |
+| `revoke` | The trust anchor has revoked the old key, its manifest is gone, and the CA has overwritten `key_file` and `certificate_file`. |
+
+RFC 6489 recommends 24 hours of staging, so that validators fetch the new certificate before its objects.
+Here both are in one RRDP repository whose every serial validates, so the default is none. Give
+`--staging 24h` if your policy requires it; repeating the command with another value changes it.
+
+### Where the new key comes from
+
+The CA derives the key from a secret in `tls-authority.json` and a random label, which becomes the
+`serialNumber` attribute of the certificate's subject. The phase is stored in the repository. No key
+material is sent anywhere, and any copy of the authority directory can compute the key. Renewals keep that secret, so
+a rollover does not make an earlier backup harmless: encrypt every backup. Replaced keys, except the first,
+can be computed from it too.
+
+| Event | Result |
+|---|---|
+| The CA crashes or loses its data directory | It continues in the same phase. |
+| A standby CA takes over, even one that was down throughout | It derives the key and continues. It needs `tls-authority.json` beside its `key_file`. |
+| A backup from before the rollover is restored | The CA derives the current key and replaces the restored one. |
+| The federation restores its repository and trust anchor from before the rollover | Any holder of the federation's log returns the rollover, and the member's routes are unsigned until its CA or a federation cache has returned its objects. Without a holder, the CA returns to the certified key, so repeat the rollover. If that key was its first, it raises `ca_not_certified`: send a new `member request` for `federation certify --replace`. |
+| The trust anchor or the repository is unreachable | The rollover waits with both keys valid. |
+| Only `rpki-key.pem` has leaked | A rollover is enough: the new key does not follow from the old one. |
+| `tls-authority.json` has leaked | A rollover does not help. Enrol again. |
+
+### Duration
+
+Wall time of the commands above in v0.2.0, three runs each, on the guide's federation on one shared 32-core machine.
+The large federation has 420 certified members with 944,000 prefixes, of which two run a CA. The one that
+replaces its key has 150,000 ROA payloads for 3,000 origins.
+
+| Command | Two members | Large |
+|---|---|---|
+| `ca rollover --wait` | 3.0-3.1 s | 17-19 s |
+| `ca rollover trust-anchor --wait` | 0.5-0.9 s | 4.1-6.1 s |
+| `ca rollover trust-anchor --finish --wait` | 0.2 s | 0.9-1.3 s |

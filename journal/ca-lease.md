@@ -50,3 +50,52 @@ machine would have kept every upgraded CA from publishing. `PATHSEAL_PREVIOUS_BI
   in 58 s. But just after `ca takeover` it failed: the old holder still called itself active for up to 10 s, and the
   command took the first such answer. It now compares lease IDs, and a refused write makes a CA check its lease at once.
 - Against v0.1.0, `TestRepositoryRefusesASupersededCA` fails because the superseded writes succeed.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Standby CAs
+
+One process at a time holds a network's **lease**, which the repository grants and signs. The repository
+and the routers refuse anything sent under an older lease. Any further process with the same CA key is a
+standby: it publishes no certificate or ROA, and answers requests with status 409 and the name of the holder.
+
+To add a standby for a member or for the trust anchor:
+
+1. Copy the configuration, the ROA file and the whole directory that holds `key_file` to a second host, but not
+   the data directory. Issue TLS credentials for the role `ca`, and set `api_listen`.
+2. Run `pathseal ca run` there. It must reach the repository and the routers.
+3. List both CAs in `--server` or `PATHSEAL_SERVER`. Commands find the active one.
+4. Make every later change of those files on both hosts. A reload on either changes the state; the other
+   raises `config_differs` until it has the same edit. A takeover changes no router, ROA or freeze.
+
+| Command | Effect |
+|---|---|
+| `pathseal ca status` | Shows each CA as `active`, `standby`, or `acquiring` (no answer from the repository since its start). |
+| `pathseal ca takeover [NAME]` | Makes a standby active at once, as before maintenance of the first host. |
+
+The lease lasts half a cycle, and at most a minute; both processes ask the repository six times in that
+period. So a standby takes over 50 to 70 seconds after the holder has died, paused or lost the repository.
+An outage of the whole repository causes no takeover. A command that needs the CA waits for the takeover.
+
+The new holder reads the log, the publication point and the record of the rollovers in progress. Routers keep their keys,
+also after a recovery: the log has their certificates.
+Undelivered keys are revoked and replaced, because only the old holder has them.
+A holder that returns becomes the standby. A restart from the same data directory regains the lease at once.
+So does one with an empty directory and the same `api_listen`, if the host has not rebooted and the network namespace is the same.
+
+A CA confirms its lease with the repository before it runs an external router's command, lists keys or lists rollovers.
+Without the repository, `key list` and `rollover list` therefore fail with status 503, while `rollover status` still answers.
+
+The lease does not stop an intruder who has the CA's key: see the emergency runbook.
+
+### Leases
+
+A CA acquires its network's lease with a request signed by its certified key. From the
+first grant on, every write of that network's objects, record or routers must name the current lease in the `Pathseal-Lease` header, or it gets
+status 409. A network that has never had a lease can publish with a plain RFC 8181 client.
+
+A member's record is opaque to the repository, readable only by its CA, and absent from RRDP. The trust anchor's
+(JSON, version 1) announces prefix removals. While one is announced, that member's CA cannot publish a
+new ROA that combines a removed prefix with another.

@@ -85,3 +85,36 @@ The CRL filled up with the certificates of replaced ROAs, which last a year. The
 Once the validator refused a falling thisUpdate, a test of a new epoch failed in at least 3 of 42 runs. A burst of publications
 had moved thisUpdate a second ahead, and the empty repository held no manifest to continue from. The value is now part of
 the publisher's state.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Quotas
+
+| Quota | Each member | All members together |
+|---|---|---|
+| ROA payloads | 1,000,000 | 3,000,000, and 1,000,000 more for members with at most 50,000 |
+| Bytes of ROAs | 48 MiB | 192 MiB, and 128 MiB more for members with at most 4 MiB |
+| ROA objects (at least one per origin AS) | 10,000 | |
+| Certificates and other files | 8,192 and 12 MiB | |
+| Record | 2 MiB | |
+| Retained commits | 128 MiB | 512 MiB for those above 4 MiB |
+| Ledger entries | 100,000, and 1,000 more each day | |
+| Write rate, per kind | 1 MiB or 32 writes a second, after a burst of 64 seconds' worth; then status 429 | |
+
+Only a query that publishes a ROA is checked against the ROA quotas, and manifests and CRLs count towards none.
+The trust anchor's retained origins count beside the originals, but only towards the totals of 4,000,000 payloads and 320 MiB.
+ROAs, other publications, leases, ledger entries, router lists and records, and publications that revoke some certificates while
+adding at least as many each have a rate of their own. A publication that revokes more certificates than it adds is never limited.
+
+ROAs above 512 KiB pass through the log in batches before the query that publishes them, so that no
+member's revocation waits behind one large entry. The same byte quotas apply to these uploads.
+
+With 950,000 payloads published, a second member replacing its whole quota as fast as it may, and the revoking
+CA replacing 200,000 of its own, a quarantine's revocation is acknowledged in a median of 50 to 55 ms, and in at most
+481 ms. That is three runs of this command with v0.2.0, on an otherwise idle 32-core AMD EPYC machine, of which the lab keeps about 13
+cores busy. A replica used 730 to 910 MiB at the end. A revocation waits while another member's ROAs are committed, which
+can take more than a second if the replicas are short of CPU.
+
+    go test ./scenarios -run '^$' -bench RevocationUnderPublicationLoad -benchtime 100x

@@ -56,3 +56,43 @@ The list of retired keys decides when the serial advances, so its replay in batc
   HTTP/2 would fix the first, but a cancelled request would then no longer replace a dead connection. The starved start of 420 networks was not repeated.
 - Left because the profiles show little: the copy of the publisher map for each write, and a cache's sort of all keys (18 ms per rollover at a quarter of the size).
   Each CA still holds the federation's log, which a recovery needs, and a TLS revocation still resends every CRL.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Overload
+
+| Load | What a replica does |
+|---|---|
+| Many clients connect at once | It computes one TLS handshake per processor at a time, so established connections go first. Replicas have a queue of their own. A connection that has waited 30 s is closed. |
+| The federation has over 255 members | The leader asks each member's cache, once per term, to move to a follower. |
+| It reaches its descriptor limit | It closes the oldest connection of the address that has the most, but none of another replica. |
+| Writes arrive faster than they commit | It has at most 32 proposals of each kind in Raft. Revocations and leases are kinds of their own, and at most four waiting writes of each member precede another member's. A write whose client gives up while it waits is never proposed. |
+| A network has 256 requests in a follower's report stream | The follower forwards its further ones over connections of their own. A streamed response of over 16 MiB becomes an error. |
+
+### Limits and formats
+
+| Item | Limit |
+|---|---|
+| Object | 4,000,000 bytes |
+| Publication message | 96 MiB and 200,000 elements; 8 at once per network and replica, and one above 12 MiB |
+| Snapshot and delta downloads without a client certificate | Per replica: 16 at once per address and 256 in all (then status 429), sharing 32 MiB/s of objects |
+| Request bodies in progress | 96 MiB per replica for each role of a member (then status 503). Each counts as 16 KiB to 8 MiB. |
+| Connections | Three quarters of the file descriptors. A further one replaces the oldest of the address that has the most: an anonymous one, unless those are at most a quarter of the limit. |
+| Array in a JSON request | 16,384 elements |
+| Retained deltas | 4,096; beyond the newest 8, 32 MiB; beyond the newest one, 128 MiB |
+| Deltas in a notification | 256 |
+| RRDP document that a cache accepts | 2 GiB, 4,000,000 elements, 8 MiB per element |
+| Whole repository, held in memory | 2 GiB, the largest snapshot that replicas transfer |
+
+A replica's memory grows until its deltas and its log have reached their limits, even if the
+repository is small, and peaks during a compaction. Allow at least 512 MB.
+
+The data directory holds `replica.db` (bbolt: term, vote and log entries, all with checksums), `revocations.log` and
+`snapshot-SHA256`. `superseded-SHA256` is the snapshot of an earlier epoch, until its writes are restored.
+The log is compacted every 4,096 entries or 32 MiB. `replica.db` and messages
+between replicas have format version 1.
+
+Snapshots and log entries have version 5; `repo status --json` shows `format_version`. Data of v0.1.0 (version 1), v0.2.0 (2),
+v0.3.0 (3) and version 4 opens as it is, and becomes version 5 once every replica is upgraded.

@@ -68,3 +68,46 @@ a view had neither the ROAs nor their copies. Revocation records now drop the ke
 
 A recovery from before a member's CA key rollover brings back objects under a key that the log has replaced. Certifying that key again would undo the
 rollover, whose reason may be a leak. With the member's CA down and no federation cache, a new cache served 1 of 2 ROAs. The trust anchor now copies them as it withdraws the key.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### The trust anchor
+
+The federation's log holds the members, their resources, CA keys and TLS authorities, the retained origins,
+the router keys that the federation has revoked, its own nodes, and the successions of the trust anchor's key. The active trust anchor publishes what follows from that state.
+No start, takeover or restore changes it.
+
+`federation certify`, `renew` and `revoke` are one commit each. They work in any copy of the authority directory, even an outdated one
+on which no daemon runs, and reach the replicas named in `DIR/ca.toml` or in the configuration with which a trust anchor last ran there.
+A member has one TLS authority, so certifying a new one revokes the earlier one.
+
+`certify` and `renew` write a response only for a committed change. If they cannot read the log within 25 seconds, they fail and change nothing.
+A request is **queued** in three cases:
+
+- The directory names no replica, as before a repository exists. The command says so and succeeds, so use no such copy of a running federation's directory.
+- Its commit is not confirmed within 25 seconds. The command fails; repeat it for the response.
+- `revoke` cannot reach the log. It fails unless that ends within `--wait`.
+
+The next command or running trust anchor on that directory commits it, a standby too. Other hosts may have decided otherwise meanwhile:
+
+| Queued request | Effect |
+|---|---|
+| A change of prefixes, ASNs or the TLS authority | Each is set, unless a later command has set it. The request's TLS authority is then revoked. |
+| A renewal | The current key and resources get its expiry. |
+| A new enrolment | It replaces the current one, but not a list that was set later. If the member was enrolled or revoked later, only the request's TLS authority is revoked. |
+| A revocation | It revokes the enrolment that the directory knew, and the current one unless that is later. |
+
+"Later" uses the repository's clock, so a constant error of a host's clock has no effect. A correction of that clock while a request is queued
+shifts the request by as much. Remove its file first, and repeat the command.
+
+The commands use the `members_directory` of `DIR/ca.toml`, or else `DIR/members`; `config check` and `ca run` refuse any other.
+If an error in that file hides the setting, `revoke` warns and uses `DIR/members`, and the other commands fail.
+
+| In `members_directory` | Content |
+|---|---|
+| `asNUMBER-ID.request` | A queued request |
+| `federation.log`, `federation-state.json.gz` | Copies of the log and of its state. Commands use the second without a repository. |
+| `anchor-successions.json`, `replicas.json` | The successions, for `repo init`; the replicas' addresses |
+| `*.pem`, `*.revoked`, `*.revoking`, `key-history.json` | The members of v0.3.0 and earlier. They are committed like queued requests, and then removed. |

@@ -37,3 +37,27 @@ cannot tell it from a member's own CA, and their rules and quotas apply unchange
 
 The changes were measured together. By the heap profile the first four save about 20 MB, so most of the gain is the collector's. The rest is a long tail: no allocation site has more than 7%.
 A CA has 22 goroutines and three for each router. Each keeps a stack of 8 kB however often the collector runs, because a stack shrinks only below a quarter of use.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Takeover and faults
+
+The processes share one lease, which expires like a CA's. `ca status` and `ca takeover` with the federation's
+credentials show and move it. The standby runs no CA. When it becomes active it starts them 32 at a time, and each takes its
+member's lease. A request of a member's operator starts that CA at once.
+
+| Fault | Effect on other members |
+|---|---|
+| A member's files are missing or damaged | None. The process raises `hosted_ca_failed`, and retries every 10 seconds. |
+| A member floods the API | None. Each role of each member gets 100 requests a second after a burst of 2,048, where 16 KiB count as one. So does each address of clients without valid credentials. The rest wait for up to 30 seconds, or get status 429. |
+| A member changes many ROAs, or its routers hang | None. Its signing takes one core, and it has its own connections to the repository. |
+| The process or its disk fails | Every member's CA has that failure. Routers keep signing, and `key revoke` works through the replicas. |
+
+| Alarm or metric | Meaning |
+|---|---|
+| `hosted_ca_failed` | A CA cannot start. The text names the member and the file. |
+| `hosted_peer_outdated` | For a cycle, another process has not confirmed that it has every member's keys. |
+| `pathseal_hosted_lease_held` | 1 at the active process |
+| `pathseal_hosted_members`, `pathseal_hosted_member_alarms` | Members by `state`, and by the `code` of their alarms |

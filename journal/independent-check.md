@@ -331,7 +331,7 @@ The fault cases ran in both formats on an overloaded machine. Five had an outdat
 so all gates had waited two cycles; `cases_island_test.go` now runs them without that wait.
 
 The three rounds (seed 1607349058) failed "RTR keys are those of one serial", "RTR data is under two cycles old" and "no route is marked invalid".
-The checker dated a revocation by its serial, but a [revocation record](../docs/revocation.md) removes the key earlier. In two records, 28 keys left a cache ahead of its serial:
+The checker dated a revocation by its serial, but a [revocation record](../docs/concepts.md#revocation) removes the key earlier. In two records, 28 keys left a cache ahead of its serial:
 24 after the request of an emergency for their router, and 4 after the commit of their CRL, which that cache had not fetched yet.
 
 `check_transfers.go` now lets a response lack a key of its serial in those two cases only, and never announce a withdrawn key again. `countRevokedInjections`

@@ -148,3 +148,56 @@ Sending each probe to each cache of its island still takes caches × keys bytes.
 
 A lab of 70 routers and the `small` preset passed the audit with 36 scheduled rollovers each (20 s cycles, hold time 9 s for the former), while routers were killed, paused and partitioned
 and two replicas were killed at each phase. No rollover took over 10 s. [The relay's entry](relay.md) has `bench failures`.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Gates
+
+A gate holds a rollover until the routers that its routes can reach are ready. Routers report to their caches, caches forward to the
+repository leader, and the CA asks the leader. A router that keeps a gate closed is a **holdout**. Times are for the default cycle of 10 minutes.
+
+| Gate | Waits for |
+|---|---|
+| Stage | Each router of the signer's island to report a view with the new key. A standby is normally weeks old, so all have it. A silent router need not once the key has been published for the CA's `manifest_lifetime` (seven days), since any view without it has expired. |
+| Drain | Two waves of probes over the island. In the first, each router reports that no usable route depends on the old key and that its peers have consumed its re-signs. In the second, each confirms that it has not seen the key since. Further waves wait only for the routers that have the key or have not answered, and for the peers of those that may have sent it. |
+| Purge | Each router of the island with a fresh view to apply the revocation. In an emergency, each such router of the federation. |
+
+### Islands
+
+The signer's **island** is the routers that BGPsec sessions link to it. Signatures do not cross a router that does not sign, so a
+router outside the island delays no gate, and is not asked.
+
+- Routers report their sessions. One counts if either end reports it, and after its end for 3.5 minutes, or for as long as its routes are retained.
+- A router that was in the island at any time since the switch stays in the drain while it reports.
+- A router is **silent** after 3 minutes without a report. It still counts while a reporting router has a session with it, directly or through other silent routers.
+- A router that dies leaves the island when its peers have ended its sessions: at once if BFD detects it, after a second if it was killed, and otherwise a keepalive interval after the hold time. Routes
+  under the old key that they retain for its restart still hold the drain. The routers behind it, as in a partitioned network, leave with it only after BFD, the hold timer or the loss of the link.
+- A router that fails after it has answered two waves does not hold the drain, unless a peer may have sent it the key since. In an island of unknown extent it does.
+- A router that has run without reports or with a stale view stays for those 3.5 minutes after its last session, since it would return from a reset without the new key.
+  So does one whose view is degraded for the signer's network, for a scheduled stage gate.
+
+A BGPsec peer is **foreign** if it does not confirm the session in reports of its own, as with an external router or one with `standard_rtr`.
+An island with a foreign peer or a silent router has an **unknown extent**. All such islands count as one, in which a key is used no sooner than
+20 minutes after its publication, and a scheduled drain lasts at least 20 minutes (`wait_cause` is `non_reporting`). A silent router that had a foreign peer stays
+a member, because nobody can tell whether it runs. One that had a session without the relay, as with `relay = false` or v0.3.0, stays a member for the stage gate.
+
+### When a gate stays closed
+
+`rollover status` names up to 16 holdouts and 16 skipped routers, each with its cause, what to check, and
+when the wait ends. It tells a router that is down or paused (`silent`) from one whose caches do not reach the
+repository (`caches_silent`), and names the peer with the longest backlog of re-signs (`slow_session`).
+`non_reporting` lists the routers that make the extent unknown, such as those with a `foreign_peer`. `gate_held` is raised after 30 minutes.
+A deadline that is days away is shown once the gate has not moved for `silence_timeout`.
+
+| Situation | The gate opens |
+|---|---|
+| A router lacks the new key | When it gets the key, leaves the island or, if it is silent, after `manifest_lifetime`. At the latest with `gate_overridden`, 24 hours before the old certificate expires, but not within 24 hours of the new key's publication. |
+| The same, and the signer has no usable key | 20 minutes after the publication. A router that was renamed or enrolled again and still signs with its key does have one. |
+| The same, with `rollover start ROUTER --allow-fallback` | 20 minutes after the publication, also for the rollovers that the request queues behind. The router then uses the fallback, which changes selection and policy, and so can lose routes. |
+| A router has been silent for 20 minutes | The drain skips it, but no sooner than 20 minutes after the switch. |
+| A router reports, but completes no wave | 30 minutes after the switch, once no router has reported a route under the key for 20 minutes and for `silence_timeout`. |
+| A router keeps reporting routes under the key | With `key revoke`, or with `gate_overridden` 24 hours before the certificate expires; both may lose routes. After 24 hours the signer's next rollover can start, and also waits for this key. The key of a decommissioned router, of a rollover by `recovery`, or with the cause `unknown` is overridden after 24 hours. |
+| The same, with `--allow-fallback` in this rollover or one requested during it, for a key with the cause `unknown`, or for that of a router that was decommissioned and not renamed | The routes of a stalled peer no longer hold the gate. Those that it still does not re-sign are lost 15 minutes after the revocation. |
+| Most routers are silent, in the island, in the federation and in most networks | The reporting path is at fault, so a scheduled drain waits without a limit. |

@@ -52,3 +52,37 @@ Revoking when the token is created would cut a running router off until its move
 A join beside the running router cost it its RTR sessions for 35 ms, and the route stayed valid in all 100 samples at its neighbour.
 
 Moving joined hosts to a new TLS root automatically was not built: they never write `ca_file`, so a lost data directory would leave them with only the retired root.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Creating a token
+
+`pathseal token create ROLE NAME` needs an operator of the member. For a hosted member, an operator of the federation may run it too.
+
+| Flag | Default | Meaning |
+|---|---|---|
+| `--lifetime` | `24h` | At most 30 days. A member has at most 1,024 unexpired tokens, and a join is refused once it could not revoke more certificates. |
+| `--ca` | the CAs in `--server` | Where the new host reaches each CA. Include the standbys, because a router dials exactly these. |
+| `--router-asn` | the member's | One of its additional ASNs |
+| `--replace` | off | Admits the name of an enrolled router, which keeps its keys' history and any quarantine |
+
+A CA gives each joining router the `[[cache]]` tables of its own configuration, and refuses a router's token without one.
+List both of the federation's caches there, after any of your own:
+
+### Guarantees
+
+- **The host authenticates the CA first.** The token has the hash of the member's TLS authority. The secret goes only to a CA that this
+  authority has certified, and the federation's root and trust anchor come over that connection.
+- **A token serves one key.** Its use and the router's enrolment are one commit, before which no certificate leaves the CA. So no restart, takeover or restore
+  makes it usable again. The log has only the secret's hash. Expiry follows the repository's clock.
+- **A repetition gets the same certificate.** The key is on disk before the request is sent. A revocation of those credentials ends the repetitions too.
+- **A refusal changes nothing**, at the CA or on the host. Flags and existing files are checked before the token is sent.
+- **A token undoes no later decision.** It is void once its creator or the name that it admits is revoked, or its router is decommissioned.
+- **A router's join revokes every earlier certificate of its name**, before the host gets its own. So no former host can get the next signing key.
+  An operator, viewer or cache keeps its earlier ones.
+
+Whoever has a token first gets its credentials, and an operator can create further operators. So send tokens over a confidential channel. After a leak of an operator's
+credentials, also revoke the identities that `token list` or the CA's log of `POST /v1/join` attributes to them. That list drops a token after its expiry;
+`tls list` keeps every identity that has joined.

@@ -46,3 +46,35 @@ management networks do, so every standby raised the alarm and used the other hos
 
 Forgetting the routers of an earlier enrolment brought back an invented quarantine: a router with revoked certificates but no record counted as quarantined.
 That guess now needs a member without any record (`TestRouterThatANewEnrolmentAddsLaterIsNotQuarantined`).
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Files and the member's state
+
+The routers, the ROAs, the ASPAs and the freeze are the member's **state**, which its log holds. A file only proposes changes to it. Each host,
+active or standby, remembers the version that it last applied, and submits the difference:
+
+| Event | Submitted |
+|---|---|
+| Reload | Everything that was added, changed or deleted since that version, or nothing if the file is refused |
+| Start | Only new `[[router]]` and `[[removed_router]]` tables, new ROAs, further providers of an ASPA and a new `freeze = true`, because the file may be an old copy. A reload submits the rest, except that a router which was absent at a start stays enrolled. |
+| Start with an empty data directory, or after `ca restore` | Nothing. The file becomes the applied version. |
+| First start of an enrolment | The whole file |
+| `pathseal ca apply-config NAME` | Whatever makes the state equal to the file that the CA `NAME` has loaded |
+
+So an outdated file removes nothing, however often it is reloaded. While a file differs from the state, its CA raises
+`config_differs` and lists what `ca apply-config` would change. A CA that becomes active also enrols the routers of its file that were never decommissioned.
+
+A reload succeeds without the repository: the change waits on disk, and takes effect when the repository returns. It is dropped if
+another host changes the same router, ROA or freeze first. An external router's commands and `rtr_address` always come from the active CA's file.
+Hosts may also have different addresses for a router. A CA calls the one in its file; if the first call fails, it uses the enrolled address,
+and raises `config_differs`, for as long as the router answers only there.
+
+A router that has joined, or that `ca enrol-router` has added without `--config`, is no difference while a file does not list it.
+
+A new router gets its first key without a command. A router is removed by `ca decommission-router`, which leaves a `[[removed_router]]`
+table with its `name` and the `time`, or by deleting its table and reloading. Its keys are drained and then revoked, so stop its signing first;
+to revoke them at once, quarantine it. Keys of an ASN that the member no longer holds are not drained.
+To enrol it again, add its table and reload, or run `rollover start` for a router that the file lists.

@@ -102,3 +102,67 @@ heavier load): every step rewrote 1.9 MB of state and compressed the record. All
   process may still reach it and deliver one.
 - With 64 queued requests on each of several hundred routers the record can exceed 1 MiB (estimated).
   Revocations are still published, but requests are reported as not durable.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### What is durable
+
+The CA commits certificates, revocations, emergencies, quarantines and freezes to its log, and so to the ledger. It writes the progress of its
+rollovers, without private keys, to a record in the repository that only it can read. A standby CA,
+or one with an empty or old disk, resumes from that record and obeys the log where the two differ.
+An emergency on a staged standby takes two commits until its revocation, and waits for no write of the CA's disk. The CA also sends that
+revocation to any replica, so it reaches the routers while the repository has no leader. A new key that it revokes because the router did not confirm the switch
+needs the lease, since a successor may have completed that switch.
+
+| Shown | Guarantee |
+|---|---|
+| Exit code 0, or `"durable": true` | The repository has the request, so it survives the loss of the CA's host. Otherwise the command fails after 10 s with "not durable yet", or with `--wait` says so and keeps waiting. The CA keeps retrying. |
+| An emergency's `"old_key_revoked": true` | The repository has no leader, but a majority of the replicas has the revocation records. If the router has switched to its standby, the command exits with 0 although the request is not durable: without `--wait` it waits for that until the drain's deadline, and with `--wait` 10 s longer for a leader. The rollover finishes once there is one. |
+| An emergency's `done`, from `--wait` or `GET /v1/rollovers/ID` | The ledger has its end, so `key report` does too, unless the member's ledger quota is exhausted. Until then its phase there is `purge`; `rollover status` and `rollover list` can show `done` earlier. |
+| Key state `standby`, `revoked` | The repository has the certificate, or the revocation. Until then the state is `publishing`, or `revoking`; after 3 s the latter raises the critical alarm `revocation_unpublished`. |
+| Key state `active` | The router has confirmed its switch. Until then the state is `switching`. |
+| `"quarantined": true` | The repository has the quarantine. Until then the status has `quarantine_pending`. It outlasts the router's removal and the CA's re-enrolment. |
+
+After a takeover:
+
+- Rollovers continue under their IDs, and activation times, quarantines and freezes carry over.
+- Undelivered keys are `exposed`: they are never delivered, and are drained and revoked once the router has
+  answered. A rollover that had not switched therefore stages a new key.
+- An emergency names its keys, so an old copy of it has no effect once they are revoked.
+- A router that was told to stop signing with an unrevoked key is quarantined, because the request behind that was lost.
+- An emergency that was not durable moves to the new CA while its command is running. It counts from its first request, and for
+  every key that the router has used since.
+- A key that the earlier CA replaced without a record is revoked with the cause `unknown`, so routers treat it as stolen.
+- So is a key of an emergency that was not durable, even if a scheduled rollover revokes it. The router stores the list of those keys for the new CA.
+- That needs a Pathseal router that both CAs reach and that keeps its disk. Otherwise a recorded scheduled rollover
+  leaves the key retired until the request moves. A key that was retired before the emergency also stays so until then.
+- The new CA starts an emergency for a key on that list: at once, or after two cycles if a rollover is already replacing or draining it.
+- If the CA has not made an emergency durable after a second, the command appends it to the ledger itself, with its quarantine, and the
+  new CA carries it out. The command must reach a replica for that. Repeat it if it has ended without success.
+
+### History
+
+`key show` and `key report` read the ledger. `rollover list` has the timings of each phase, which only the CA's
+`event_log_file` keeps. The record adds the latest rollovers (up to 16 per router and 128 per CA), which a new host
+copies into its own log. Where the log lacks a key's predecessor or is unreadable, that list has a **gap**.
+
+### API
+
+Writes need an operator of the CA's own network. Federation operators can read. A write returns status 504
+if the repository has not acknowledged it.
+
+| Request | Body or result |
+|---|---|
+| `POST /v1/rollovers` | `{"router", "emergency", "all_keys", "quarantine", "allow_fallback", "id", "position", "age_seconds", "reason", "suspected_at"}`. `age_seconds` is how long an emergency has waited for an active CA, and stands in for a missing `suspected_at`. Repeating a request with the same optional `id` starts nothing new. A client that repeats requests must set `position` to the `ledger_position` that `GET /v1/lease` returned before the first attempt. If the CA cannot tell whether a scheduled request is a repetition, because it has taken over and lacks a rollover since `position`, it starts nothing and returns status 412. |
+| `POST /v1/rollovers/dry-run` | The same body. Returns the dry run. |
+| `GET /v1/rollovers` | The state of each router. An unfinished rollover has `wait_cause`, `wait_reason`, `deadline` and `drain`. |
+| `GET /v1/rollovers/ID[?phase=P[&holdout_count=N]]` | One rollover. With `phase`, it waits up to 1 s for another phase or fewer than `N` holdouts. |
+| `GET /v1/keys`, `POST /v1/keys/revoke` | The keys, with `?unconfirmed` also without the lease, and with `?include_ski=SKI` also that revoked key of the ledger; `{"ski", "reason", "suspected_at", "age_seconds"}`. At the trust anchor, the latter revokes any member's key. |
+| `POST /v1/keys/enrol`, `POST /v1/keys/confirm` | For external routers: `{"router", "request"}`; `{"router", "ski"}` |
+| `GET /v1/keys/history[?router=R][&limit=N]` | `{"keys", "rollovers", "gaps"}` |
+| `POST /v1/config/apply` | What `ca apply-config` does. Returns `{"changes"}`. |
+| `GET`, `POST /v1/freeze` | `{"frozen", "position", "reason"}` |
+| `GET /v1/history` | The last 16 MiB of the event log: who rolled or revoked which key. |
+| `POST /v1/orders`, at the trust anchor | `{"id", "members", "duration_seconds", "dry_run", "reason", "suspected_at"}`, from a federation operator. Returns the order's progress, as `POST /v1/orders/progress` with `{"id"}` does at a replica. |

@@ -54,3 +54,28 @@ A manifest with an earlier thisUpdate than the accepted one is refused (RFC 9286
 too, which must not acknowledge what caches ignore. An equal one is accepted: the RFC's fallback applies only
 to a smaller value, and a burst of publications repeats the second. CRLDP must name the manifest's CRL. AIA
 must be an rsync URI but is not matched, since a certificate has two parents' locations while the anchor is replaced.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Revoke a member
+
+The federation revokes a member that leaves or whose authority directory has leaked. This covers every
+CA key and TLS authority certified for that ASN so far. The command exits 0 once the repository has
+published both. Otherwise it exits 1 after `--wait` (30 s), and the member is listed as `pending` until a trust anchor is active
+and has the request. If the TLS root has been replaced, that trust anchor needs the current `tls-authority.json`.
+The command first prints the routers, keys and prefixes that it affects; `--dry-run` prints only that.
+
+| Of the revoked member | What happens |
+|---|---|
+| Router keys | They leave every view. |
+| ROAs | The trust anchor publishes their payloads until the member returns or you end them. |
+| TLS credentials | They are refused by the federation's nodes and by the member's own, which raise `tls_credentials_revoked`. They can still read RRDP and a backup cache's RTR. |
+| CA | It raises `ca_not_certified` and is not ready. The member's operators see only the codes of critical alarms, in each refusal. |
+| Signing routers | They advertise their routes unsigned, and stop using the member's own cache. |
+| Signing routers that reach no cache | They send their routes unsigned to each Pathseal neighbour that names their key as revoked. |
+| Routers without a Pathseal cache | They learn nothing. Copy `federation/ca.pem` over their `ca_file`. |
+
+Neighbours stop the unsigned routes with `require_bgpsec` or by removing the `[[peer]]`. The member can
+enrol again with a new authority directory.

@@ -38,3 +38,38 @@ On a machine with ten times more runnable threads than cores:
 ## Found on the way
 
 Routes that a router withheld while it did not sign were not advertised when it signed again. `TestPeerThatNamesTheKeyOfAFreshRouterAffectsOnlyItsOwnSession` covers that.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Unknown keys
+
+A router cannot tell a new key from a forged one, so a route under an unknown key is `pending` and never used. The router asks its caches for a new view.
+That view brings the key, or makes the route `invalid`. Until then the peer's previous route to the prefix, its *predecessor*, stays in use, however slow the caches are.
+A new prefix has no predecessor, and waits.
+
+### The unsigned fallback
+
+If routes stay pending and no new view arrives, the router restarts the session with that peer without the BGPsec receive capability.
+It waits 3 s under a stale view, and 30 s under a fresh one.
+It keeps the peer's routes over the restart, and then carries all of them as a legacy router would. The peer verifies them, and withdraws them on a revocation.
+That admits no new route, because any peer may send any route unsigned. Once it has a new, fresh view, the router restarts the session again, with BGPsec.
+A fallback starts at most once in 10 minutes per peer.
+
+Unsigned routes rank lower and can match other policy rules, so selection can change, and a router downstream that rejects them loses them.
+That is the risk of `rollover start --allow-fallback`.
+
+There is no fallback:
+
+- with another vendor's router while the view is fresh, because its unsigned routes could hide revoked keys;
+- with a peer that does not offer graceful restart. Enable it on other vendors' routers; helper mode is enough;
+- with a peer that has `require_bgpsec`, or an import policy that can reject unsigned routes.
+
+Without a fallback, a predecessor that differs from its successor in more than signatures is withdrawn after 20 minutes.
+
+### Peers that do not re-sign
+
+A peer is *stalled* if its number of routes under a draining or retired key has not fallen for 10 minutes, or for `hold_time` plus `restart_time` if that is longer.
+It gets a ROUTE-REFRESH then, and again at doubling intervals. It holds a scheduled drain unless the rollover has `--allow-fallback`. With that flag the key is revoked,
+and the routes that the peer has not replaced 15 minutes later are lost.

@@ -44,3 +44,42 @@ A revalidation covers only a peer's latest route. The predecessor of a pending o
 
 The scripts `cut-off-peer-supplies-unrecorded-revoked-key`, `second-cut-off-router-hides-revoked-route` and `cut-off-router-withholds-retired-key` were expected failures, and
 pass unchanged. `internal/router/path_keys_test.go` covers each rule.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Revoked keys
+
+A route under a revoked key is `invalid`, on whichever hop the key is. So a peer that keeps signing with its own revoked key loses all its routes.
+
+A cut-off router can miss a revocation. Its Pathseal peers cover that in two ways.
+
+**Path keys.** Under a stale view, each route that it sends unsigned names the keys whose signatures were removed. A receiver with a stale view passes them on.
+One with a fresh view removes them, and checks them itself:
+
+- The route is `invalid` while one of those keys is revoked or missing from the view. `route show` gives the keys.
+- It holds a drain of such a key like a signed route, and stays in use while the key is retired.
+
+A route loses its path keys at a legacy router, and at another vendor's.
+
+**Missing keys.** Each router names the latest 1,024 revoked keys to its peers, and expired retired ones up to 2,048 in all. Under a fresh view it adds
+the keys of the peer's own network that expire within 30 minutes, or that an order stops. A router whose own key is named
+sends that peer its routes unsigned and with path keys, so they stay reachable. Under a stale view it stops signing for all peers, unless a new view refutes the revocation within 3 s.
+
+### Message format
+
+Path keys need the feature bit `0x2000` in the Pathseal capability of both routers. They are an optional non-transitive attribute of type 255,
+with up to 42 records of an ASN and an SKI. Any other length withdraws the route. A transitive attribute of that type is another user's, and may accompany it.
+
+Missing keys need the bit `0x80`. The list is sent as changes, in extension messages of subtype `0x13` with up to 160 records:
+
+| Bytes | Field |
+|---|---|
+| 1 | 1 adds the key, and 0 removes it. |
+| 4 | ASN |
+| 20 | SKI |
+
+Each session starts with an empty list, which holds at most 4,096 keys. A message without records ends the first list, and the peer sends no route before it.
+A malformed message, or one above that limit, closes the session.
+The feature bits `0x2`, `0x20`, `0x40` and `0x100` and the subtypes `0x10` to `0x12` and `0x14` belong to v0.3.0. They are not offered, and must not be reused.

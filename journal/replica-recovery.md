@@ -128,3 +128,44 @@ wipes, restores and cold starts) gave a linearizable history of 16,693 operation
 
 Trying `repo replace` on a lab showed a fault that the tests had missed: a retired follower still
 received heartbeats, so it reported ready and forwarded reports. It now has no leader and alarms.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### How a replica starts
+
+A replica cannot tell whether its disk is current, so it never trusts it at a start.
+
+| Phase | Behaviour | Ends when |
+|---|---|---|
+| `waiting` | Ignores Raft. | The others commit a barrier entry that it asked for, or all five have stated their term and log position. |
+| `catching_up` | Accepts entries. Does not vote or campaign. | It has applied its barrier. |
+| `cold_start` | Supports only a candidate whose log is at least the longest stated. | It has applied its barrier. |
+| `serving` | Normal operation. | |
+
+Restart replicas one at a time, and wait for `/readyz` in between. Once fewer than three are
+serving, **all five** must run before service resumes. `key revoke` works meanwhile if three run.
+
+### Recover
+
+`repo recover` starts a new epoch and RRDP session from one replica's disk. **Writes that this disk
+lacks are lost until a CA, federation cache or replica that has them returns.**
+
+1. Stop every replica that you can reach, and copy their data directories.
+2. Run `pathseal repo status --config repo.toml` on each. Choose the highest epoch, then log term,
+   then log index.
+3. There, run `pathseal repo recover --config repo.toml`. Add `--without NAME,NAME` for at most two
+   replicas that cannot run.
+4. Start the replicas. Each keeps its own log until its copy of the recovered one is on its disk. If one of them has a
+   longer log, nothing is copied and the status names it: repeat step 3 there. If the disk of step 3 is lost
+   before the copy, begin again at step 1.
+
+Start the federation's caches and every CA before step 4. The new epoch accepts writes at once but serves RRDP only after 30 s (or one
+cycle, if shorter), so validators do not see what those holders are about to repair. If no holder of a lost key runs by then, its routes
+are unsigned until one does. Behind a cache that has restarted, they are dropped until its routers have the new epoch too: seconds, or up to a cycle without push.
+
+Replicas named in `--without` join when they return, and merge what the new epoch lacks. So do not empty their data directories.
+
+The epoch is the time in milliseconds, so check
+the clock first. To back up the repository, stop one replica and copy its data directory.

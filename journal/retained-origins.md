@@ -34,3 +34,31 @@ members' manifests expired one by one, and the provider's could outlast the cust
 The interoperability suite replays the repository serial by serial: a proxy replaces only the notification file, and the
 replicas rebuild each old snapshot. That shows rpki-client and FORT every serial of a revocation, and the trust anchor's
 `prepare` state, which no signal or partition could hold deterministically.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+A member's prefixes often lie inside a ROA of its provider. Without the member's own ROAs they would be
+origin-invalid, and every router would drop them. So the trust anchor publishes a copy of a member's last ROA payloads
+when that member cannot. The copies are ordinary ROAs, which standard validators accept too. Nothing needs to be configured.
+
+| Cause | The copies appear | They go |
+|---|---|---|
+| `member_revoked` | In the same repository serial as the revocation | When the member has enrolled again and published ROAs |
+| `member_expiring` | A seventh of the shorter lifetime (normally a day, and at least three cycles) before the member's manifest or certificate expires | When its CA has published a current manifest under a current certificate |
+| `member_without_roas` | They remain from one of the other causes, or from an enrolment that a new key has replaced, or from a replaced CA key whose objects a recovery has brought back | When the member has published a ROA |
+
+The member's router keys are not retained, so its routes are unsigned meanwhile. While the member has a certificate, the copies
+cover only the prefixes in it. A cut-off cache needs no copies: it keeps its last view whole.
+
+### Failures and limits
+
+| Case | Effect |
+|---|---|
+| The trust anchor is down for the whole last day of a member's manifest | Pathseal's caches keep the member's last ROAs until the copies appear, for at most three cycles after the trust anchor's return. Standard validators drop them meanwhile. |
+| The copies cannot be published | Critical alarm `origins_not_published`. A revocation goes ahead without them: at once after an error, and after half a cycle (2 s to a minute) if they are slow. They follow later. Pathseal's caches drop the member's keys without waiting. |
+| The copies of all members exceed one member's quota | The same alarm. Existing copies stay, and each member's that fit are added; end some. |
+
+The trust anchor holds a mirror of the repository in memory for this, and reads the changes every 10 s, or every 0.1 cycle if that is shorter.
+`federation revoke` of a member with 150,000 payloads took 1.05 to 1.25 s with the copies (three runs before v0.3.0, in a small lab on a shared 32-core machine).

@@ -77,3 +77,93 @@ its CA acts. A Pathseal router with any Pathseal cache now applies the record wh
 
 **319.** A standard cache that withdraws a key and announces it again sends the same PDUs, session and serials whether the key has returned or the cache has loaded older data, as StayRTR does.
 Waiting for a further change does not help: a validator that follows a rolled-back repository changes too. The router keeps the key out, and a later read by a Pathseal cache restores it.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+A revocation is a record, one per router key: its ASN, SKI and public key, the cause, the time of the revocation and the expiry of its
+certificate. **A node that has a key's record never accepts that key again**, whatever the repository's epoch or serial. The key's CA
+also withdraws the certificate and lists it in its CRL, for standard validators.
+
+| Cause, from the lowest | Meaning |
+|---|---|
+| `unknown` | The CA published a revocation without giving its cause. |
+| `scheduled` | A scheduled rollover replaced the key, which is retired. |
+| `member` | The member's enrolment has ended. |
+| `emergency` | The key is compromised, or its router had an emergency after the key's retirement. |
+| `federation` | The federation has revoked the key. |
+
+Routers treat every cause but `scheduled` as an emergency. Two versions of a record merge into the higher cause and the earlier time,
+so their order of arrival does not matter.
+
+### Who can revoke a key
+
+| Way | Needs |
+|---|---|
+| A revocation in the ledger: a CA's entry or publication, or the end of an enrolment. Every replica derives its record. | A leader, and for a member's CA the lease. A scheduled revocation has only this way. |
+| A request to any replica: `key revoke`, or a CA's emergency | A signature with the TLS key of an operator or CA of the key's member, or of the federation, and a majority of the replicas running on any disks. No leader and no CA. |
+
+Each replica verifies the request itself. The record goes to the caches once two have it, and is acknowledged when a majority has fsynced it. So it works while
+the replicas wait for a cold start. A request that fails with `not durable yet` may still take effect: repeat it.
+The leader then adds the revocation to the ledger, where the key's CA and `key report` find it.
+
+**One replica's word is no record.** A cache takes a record only with the signatures of two replicas, unless its `repository` lists a single address.
+So a cache that lists several addresses refuses to read a repository of one replica, and raises `repository_read_failed`.
+A replica takes one in the same way, from its own ledger, or from the requester's signature. Raft tolerates no Byzantine member,
+so this does not cover an entry that a replica forges in the replicated log, or in the ledger that it serves to the key's CA.
+
+A CA key alone, a router and a cache can revoke nothing. A member that certifies another's public key revokes only its own copy, under its own ASN.
+A replica that is cut off checks credentials against the TLS revocations that it has.
+
+`key revoke` asks the replicas and the key's CA at the same time, and exits with 0 once either has made the revocation durable. It finds
+the replicas in `--server`, through a listed CA, or in `replicas.txt` in the credentials' directory, which every command updates if it can.
+With `unconfirmed_by_ca` in its result, the certificate may still be published, and the key's router has no replacement yet.
+
+### Where records are kept
+
+Each node appends to `revocations.log` in its data directory, and receives only the changes after its last read.
+
+| Node | Keeps | If its file is lost |
+|---|---|---|
+| Replica | Every record, with the signed request, if any. A start drops those of expired keys that ended on schedule, which stay in the ledger for good. | The ledger and the other replicas supply it again. |
+| Cache | The records of unexpired certificates, in batches that two replicas have signed. It returns those that a replica lacks, as after `repo recover` or a rollback. | A replica supplies it again. |
+| Router | The same records from each of its Pathseal caches, selected or not, even from one without a view | Its caches supply it again. |
+
+If the replicas and all caches lose a record, a router that still holds the revoked key reports it to its CA, which starts an emergency. That takes a
+cycle from the revocation, and a record that two of the router's caches had supplied. Other routers return nothing.
+
+Removing a cache from a router's configuration removes the records that only this cache has supplied. That is the remedy for a
+compromised cache.
+
+A node whose disk fails goes on passing records. A replica then acknowledges none and raises `repo_revocations_unsaved`, and a cache raises `revocations_unsaved`.
+
+### Standard software
+
+| Router behind | Learns of a revocation |
+|---|---|
+| A Pathseal cache's standard listener | At once, as a withdrawal; once the cache is stale, at its next Serial Query |
+| A standard validator | When the CA has published it, or from the SLURM file. Both need a leader. |
+| A standard validator and a Pathseal cache | At once, whichever of them provides the view |
+
+Behind standard caches alone, a Pathseal router infers revocations from withdrawals.
+
+### Protocol and limits
+
+| Request to a replica | Caller | Body and result |
+|---|---|---|
+| `POST /v1/revocations/request` | CAs, operators | `content` and its `signature`. The content has `ski`, and optionally `reason`, `suspected_at`, `age_seconds` (the sender's wait, in place of `suspected_at`), and from a CA `actor` and `requested_at`. The result has `in_ledger`. Status 501 until every replica is upgraded. |
+| `GET /v1/revocations?cursor=&wait=` | anyone | The unsigned records after the longest `cursor` that is of this replica's log, and the cursor `next`. It waits for one that is not scheduled. |
+| `POST /v1/revocations/batch` | anyone | `keys`. The result is a batch of their records, signed by this replica and another. It omits those that no other has, so the reader asks again later. Status 503 if no other answers, which fails a cache's read. |
+| `POST /v1/revocations` | caches, replicas | A batch that two current replicas have signed |
+| `POST /v1/revocations/replicate`, `…/endorse` | replicas | Records, to store once verified, or to sign as far as this replica has them |
+
+A cursor is the length and hash of a prefix of one node's log, so it reveals a rollback. Routers use two RTR extensions.
+A record has 107 bytes: u32 ASN, SKI, the 65-byte public key or zeros, the two times as u64 Unix milliseconds, u8 cause in the order above, and a zero byte.
+
+| Item | Limit |
+|---|---|
+| Records in a page or PDU; in a batch | 2,048; 1,024 |
+| Records at a cache, and at a router per cache | 1,048,576; beyond that the earliest revocations go |
+| Versions of one record that its member can request | 16 |
+| Records for one role of one member, or for all clients without a certificate | 65,536 a second per replica; a request counts as at least 128. Further requests wait. |

@@ -96,3 +96,67 @@ model, at most once a minute.
   emergency's deadline, so the operator must repeat the emergency.
 - If a CA and its router are both restored to the same moment, and the CA had delivered its standby without
   publishing the next, nothing records that delivery and the same key is delivered again.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Dry run
+
+`--dry-run` takes the same flags as the real request. The CA calls the router, and every router of its island
+counts its usable routes under the keys that would be revoked. That takes up to 3 s, or 0.1 cycle more without push.
+The command exits with 1 if it lists a risk.
+
+| Field | Meaning |
+|---|---|
+| `dependent_route_count` | The sum over `dependent_router_count` routers. It lacks the routes of `uncounted_router_count` routers that did not answer or cannot report. |
+| `estimated_seconds` | `stage_seconds` + `drain_seconds` + `purge_seconds`, with each gate's wait as of now. It excludes a wait for an operator, an unreachable signer, an earlier rollover, or routes that a stopped router's peers retain. |
+| `rate_measured` | The drain is estimated from the best rate that each router has seen in a drain of 10,000 routes or more. Until one has, 20,000 routes/s are assumed. |
+
+| Risk | Listed when |
+|---|---|
+| `unreachable_signer` | The router does not answer its CA. |
+| `cut_off_routers` | Routers of the island do not answer, or lack a fresh view. |
+| `majority_silent` | Most routers are silent, in total and in most networks. |
+| `no_rtr_session` | The island's extent is unknown, and an external router has no RTR session. |
+| `unstaged_key` | An emergency would use a key that some routers may lack. |
+| `no_drain` | An emergency would revoke before the re-sign has ended: a quarantine, an unreachable signer, an external router without commands, or more routes than 0.5 cycle allows. With `--emergency` or `--allow-fallback`, also while routes depend on the old key of an earlier rollover. |
+| `stalled_session` | An emergency's re-signs would wait at a peer that has not consumed a router's output and a new marker within 2 s. A standard peer gets a KEEPALIVE instead, which only its TCP acknowledges. |
+
+### Phases
+
+An idle router has two published keys: the **active** one, and a **standby** whose private half is only
+at the CA.
+
+| Phase | What happens | Ends when |
+|---|---|---|
+| `queued` | A scheduled rollover waits for the router's previous one. It is refused if the router has 64 unfinished rollovers, or the network 2,048. | That one's revocation is acknowledged, or its drain has lasted 144 cycles. |
+| `publish` | The standby's certificate goes to the repository. Normally this happened at the previous switch. | A majority of replicas has it on disk. |
+| `stage` | The key spreads to the routers' views. | The stage gate opens and the router answers its CA. |
+| `switch` | The CA delivers the private key over mutual TLS and publishes the next standby. | The router signs with the key or, if its view lacks the key, sends its routes unsigned. The CA then erases its copy. |
+| `drain` | Re-signed routes replace the old ones throughout the fabric. | The drain gate opens. |
+| `revoke` | The CA withdraws the old certificate and lists it on its CRL. | A majority of replicas has that on disk. |
+| `purge` | The revocation spreads. The router's next rollover can already start. | The purge gate opens, or after two cycles. |
+
+A rollover ends as `done`, or as `preempted` if an emergency replaced it before its switch.
+
+| Result field | Meaning |
+|---|---|
+| `stage_seconds` | From the start to the start of `switch` |
+| `resign_seconds` | From the router's switch to the end of the drain. It is a re-sign time only if `drain_result` is `complete`. |
+| `purge_seconds` | From the acknowledged revocation to the end of `purge` |
+| `switch_result` | `signing`, `unsigned`, or why there was no switch: `timeout`, `unreachable`, `withheld` |
+| `drain_result` | `complete`: every router of the island confirmed the re-sign. `unconfirmed`: a router was skipped, an external router had no RTR session or, in a scheduled rollover, the island's extent is unknown. `unsigned`: a peer did not re-sign, and the gate ignored its routes. Otherwise `stalled`, `timeout`, `overridden`, or `interrupted` by another revocation. Absent if nothing was drained. |
+| `signer_not_stopped` | An emergency could not tell the router of the revocation, so it may still sign with the key. |
+| `revoked_skis` | The keys whose revocation was acknowledged |
+| `skipped`, `holdouts` | The first four routers that did not confirm the re-sign, and the revocation; with their counts. The latter may still use the old key. |
+
+### Lost keys
+
+A router that reports no key, or an old one, gets the standby. If it loses that key within three cycles too,
+the CA raises `router_losing_keys` and spaces the replacements by 0.1, 0.2, 0.4 and 0.8 cycle. After five
+replacements it drains and revokes the last key, raises the critical alarm `key_replacement_suspended`, and
+delivers nothing until the next `rollover start`, also after the CA's re-enrolment.
+
+This bounds a faulty router. It does not keep a key from an intruder: whoever answers at the router's
+address with its TLS credentials receives its next key. Only `--quarantine` prevents that.

@@ -47,3 +47,20 @@ The takeover is 10 to 180 ms slower, probably for the redial. An earlier series 
 Reports and key confirmations over this connection would serve routers that have only standard caches. Each CA would become a report forwarder with a
 long-poll for probes, which a process with 2,500 CAs cannot afford, and such a router has no attested position to report. A router that can dial its CA
 can also name the federation's caches, and a joined one does.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Routers that dial their CA
+
+A router whose setting `ca` lists the `api_listen` of its CAs needs no inbound management port. It keeps one mutual TLS connection to each,
+standbys included, and the active CA sends its usual requests over that. Enrol it with `ca enrol-router NAME --dials-ca`.
+
+| Event | Effect |
+|---|---|
+| A CA starts or takes over | Routers reconnect within a second. A call waits up to 2 seconds for that, and then fails like a refused connection. |
+| A connection is silently lost | The router's pings notice that within 24 seconds. |
+| A second process dials with a router's credentials | Whichever has connected first stays while it answers. The CA refuses the other, and raises `router_connected_twice`. |
+
+Such a router is known by its TLS key alone, from any address. If that key has leaked, quarantine the router and revoke its credentials.

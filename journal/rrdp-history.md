@@ -42,3 +42,38 @@ limit: the 256 entries kept after a compaction. None from before the previous co
 **Fuzzing.** The decoders of RRDP documents, publication queries, replies, point URIs and replica
 messages each ran for ten minutes with one worker on a saturated machine: 0.8 to 1.6 million inputs
 each, and no failure.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Endpoints
+
+| Path | Caller | Purpose |
+|---|---|---|
+| `/slurm.json`, `/slurm-padded.json` | anyone | The revoked keys whose certificates may be published, for standard validators. |
+| `/ta.cer`, `/ta/SKI.cer` | anyone | The first trust anchor certificate, and those of later keys. |
+| `/v1/trust` | anyone | The trust anchor, its key successions and the TLS revocation list. A cache reads it when the `Pathseal-Trust-Hash` header of an update changes. |
+| `/rrdp/notification.xml`, `/rrdp/SESSION/SERIAL/{snapshot,delta}.xml` | anyone | Standard RRDP. The bytes are identical on all replicas. |
+| `/rrdp/update.xml?epoch=&serial=&history=` | anyone | One RRDP delta from that serial to the current one; the snapshot if the serial is too old or the history hash differs. Headers carry the signed position, the new history hash, the number of replicas and the cursor of the revocation records. With `ended_origins=VERSION`, a changed list of ended origins precedes the document. With `recent`, a replica that has a later serial may skip the confirmation and send `Pathseal-Read-Age`, at most 9 s or 0.1 cycle. |
+| `/rrdp/wait?epoch=&serial=&timeout=` | anyone | Long-poll for a later position, for at most 20 seconds. |
+| `/v1/publication` | CAs | POST an RFC 8181 query; `Pathseal-Position` gives the position. GET reads the objects back. |
+| `/v1/publication/upload` | CAs | A batch of ROAs that a later query publishes. |
+| `/v1/lease`, `/v1/record` | CAs | Acquire or renew the lease; replace the record. |
+| `/v1/lease`, `/v1/member-watch` | hosting processes | Their own lease; one long-poll for the changes that concern any of their members. |
+| `/v1/prefix-removals` | the trust anchor | The announced removals that no longer affect another prefix. |
+| `/v1/member-objects/ASN` | the trust anchor | One member's objects, for its retained origins. |
+| `/v1/member-enrolments/ASN` | the federation's operators | The enrolments for which a member has a published certificate. `federation revoke` waits on it. |
+| `/v1/federation-clients` | the federation's operators | The federation's nodes that have connected to this replica, with their TLS root. |
+| `/v1/tls-renewal`, `/v1/tls-renewal-queue` | anyone; CAs | Queue a signed renewal request, at most 256 per network and 8 per key; collect and answer them. |
+| `/v1/roster` | CAs | The member's signing routers. |
+| `/v1/log/…`, `/v1/archive/…` | CAs, operators, the federation's caches | Commit to, read and return the logs. |
+| `/v1/ledger/…` | CAs, operators | Append to and read the ledger. |
+| `/v1/revocations…` | see there | Revocation records, also without a quorum. |
+| `/v1/reports…` | caches, CAs | Router reports and rollover gates, forwarded to the leader. A follower passes the requests of all its clients over one stream, `/v1/replicas/reports`. |
+| `/v1/replicas/clock` | replicas | This replica's own time. Every response's `Date` header has the repository's, the median of the replicas' clocks. |
+| `/v1/status` | any identity | What `repo status` shows. |
+
+Pathseal's publication and RRDP clients start with the first replica of their list. They also ask another, in a random order, when one makes no progress for a
+fifteenth of a cycle (0.1 to 3 seconds), and use the first complete answer. After two slow answers in a row they wait up to
+five times as long, within those 3 seconds. With cycles below 45 s, that keeps them from multiplying the load of an overloaded repository.

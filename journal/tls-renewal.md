@@ -58,3 +58,40 @@ where members that were admitted together are also due together.
 
 Rules per route would have left each new endpoint to its author. The mux treats every method but GET and HEAD as a write, before routing,
 and seven POST paths of the repository are declared as queries. Logging bodies was rejected, since they carry keys and tokens; a handler adds what is safe.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### Renewal
+
+Certificates renew themselves, without a setting or a restart. BGP and RTR sessions stay up; a router that dials its CA reconnects to it.
+
+| Certificate | First lifetime | Of a renewal | Renewed with this much left | Alarm with this much left |
+|---|---|---|---|---|
+| A node's | 1 year | 180 days | 120 days | `tls_certificate_expiring` at the node, 30 days |
+| An operator's or viewer's | 1 year | 180 days | 120 days, by the next command | `tls_operator_expiring` at the active CA, 30 days |
+| A member's RPKI certificate | 18 months | 18 months | 13.5 months | `ca_certificate_expiring`, and `member_certificate_expiring` at the trust anchor, 60 days |
+| A member's TLS authority | 5 years | 5 years | with the RPKI certificate | `tls_certificate_expiring` at its nodes, 30 days |
+
+A renewal changes only the expiry and the serial number. The key stays, so replace one with `tls issue`. The network's active CA
+renews a node or an operator, and the trust anchor a membership. The request uses connections that are already allowed:
+
+| Holder | Sends its request to | Keeps the renewal in |
+|---|---|---|
+| A replica, cache or CA | The replicas, where the CA collects it | `tls-renewed.pem` in its data directory |
+| A router | Its Pathseal caches, also through the relay, and the CAs that it dials | The same |
+| A membership, from each of its CAs, hosted ones too | The replicas | `tls-authority.json` and `certificate_file` |
+| An operator or viewer | A CA in `--server`, beside the command, which ends up to 2 s later | `cert.pem` |
+
+A node never writes its `[tls]` files. They can be read-only or managed by another program, and `cert_file` may expire while its renewal is valid.
+New files from `tls issue` take effect within a second, and replace the renewal.
+
+`tls list` has one row per key, which is `valid`, `expiring`, `expired` or `revoked`. The CA keeps that list in its log, so a
+standby has it too. It enters a certificate from `tls issue` there within a cycle, if it runs on that authority directory.
+
+| Option | Effect |
+|---|---|
+| `tls issue --lifetime 720h` | The certificate and each renewal last that long, from 2 minutes to a year. It is renewed with two thirds left, and the alarm needs less than a sixth. A replica's must last several cycles. |
+| `tls issue --no-renewal` | The certificate expires. Use it for temporary access, and where a lost copy must not stay usable. |
+| `federation certify --lifetime`, `federation renew --lifetime` | The same for both certificates of a membership, from ten cycles. It never shortens an RPKI certificate. |

@@ -57,3 +57,16 @@ exceeded that, which led to the extension. The wait is no worse than that of any
 - The negotiated hold time is the smaller offer, so 0 cannot be capped. A signing router refuses it, as RFC 4271 allows.
 - A BGPsec_PATH above 4,096 bytes was treated as a withdrawal, and the route was lost. Raising the hop limit would only move
   that loss, so a path above 42 hops is treated like one of an unsupported algorithm suite: as unsigned.
+
+## Rules in detail
+
+The manual had these passages until its rewrite after v0.3.0. It now keeps what an operator needs.
+
+### iBGP withdrawals
+
+A router that selects a valid iBGP route would withdraw its own from the other iBGP peers, perhaps before they can use the selected one.
+So it sends them its best eBGP or client route unsigned instead. Every 4 s it asks each Pathseal peer whether that has the selected route, and withdraws once it has,
+or after 30 to 60 minutes. Other peers get the withdrawal after 4 to 8 s, and can have a gap if the selected route takes longer, as in plain BGP.
+
+The query needs the feature bit `0x800`. It has the subtype `0x50`, and holds the selected routes' ORIGINATOR_ID (4 bytes), the family (1 byte: 0 for IPv4, 1 for IPv6) and prefixes
+as NLRI. The answer, `0x51`, repeats it with the prefixes to which the peer has that originator's route, or selects another signed one.

@@ -202,7 +202,7 @@ func (f *federation) impairNetwork(step scenario.Step, nodes []*node) error {
 	return nil
 }
 
-// recoverRepository follows docs/repository.md: it stops the replicas, and recovers from the longest log.
+// recoverRepository follows docs/recovery.md: it stops the replicas, and recovers from the longest log.
 // If sourceNames are given, it selects among those replicas.
 func (f *federation) recoverRepository(id string, step scenario.Step, copies backups, sourceNames ...string) error {
 	f.recoveryMutex.Lock()

@@ -39,8 +39,11 @@ func startGuideFederation(t *testing.T) *labtest.Shell {
 
 func TestDeploymentGuide(t *testing.T) {
 	t.Parallel()
+	// The commands of credentials.md precede the backup, so that the restored CA meets their revocation.
+	scriptBeforeBackup := labtest.ExtractScript(t, manualDirectory+"deployment.md", "Back up and restore a CA")
+	scriptFromBackup := strings.TrimPrefix(labtest.ExtractScript(t, manualDirectory+"deployment.md", ""), scriptBeforeBackup)
 	for name, script := range map[string]string{
-		"current": labtest.ExtractScript(t, manualDirectory+"deployment.md", ""),
+		"current": scriptBeforeBackup + labtest.ExtractScript(t, manualDirectory+"credentials.md", "") + scriptFromBackup,
 		"v0.1.0":  string(testutil.Must(os.ReadFile("testdata/deployment-v0.1.0.txt"))),
 		"v0.2.0":  string(testutil.Must(os.ReadFile("testdata/deployment-v0.2.0.txt"))),
 		"v0.3.0":  string(testutil.Must(os.ReadFile("testdata/deployment-v0.3.0.txt"))),

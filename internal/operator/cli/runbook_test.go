@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/lab/labtest"
 )
 
 // The operator of AS64501 runs each command of the runbook, and a neighbour's router shows the effect.
@@ -37,4 +39,18 @@ active=$(find_key active) standby=$(find_key standby); cp as64501/rpki-key.pem l
 ` + command + "\n" + checks)
 		require.Equal(t, strings.Contains(command, "--emergency"), strings.Contains(output, "kiruna: revoked key "), output)
 	}
+}
+
+func TestTakeoverAndRecoveryRunbooks(t *testing.T) {
+	shell := startGuideFederation(t)
+	const checkRoute = `wait_until has_output '\* valid' pathseal route show kiruna 198.51.100.0/24 \
+  --server 127.0.3.1:8443 --credentials as64501/tls/operator
+`
+	require.Contains(t, shell.Run(labtest.ExtractScript(t, manualDirectory+"takeover.md", "")), "umea: scheduled rollover done")
+	shell.Run(checkRoute + `has_output 'standby +127.0.2.11:8443 +active' pathseal ca status
+has_output 'ca +127.0.2.10:8443 +standby' pathseal ca status`)
+
+	require.Contains(t, shell.Run(labtest.ExtractScript(t, manualDirectory+"recovery.md", "")), "umea: scheduled rollover done")
+	shell.Run(checkRoute + `has_output 'repo6 +serving' pathseal repo status --server 127.0.1.6:8443
+wait_until has_exit_code 1 pathseal health --server 127.0.1.5:8443 --credentials federation/tls/operator`)
 }
