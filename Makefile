@@ -62,7 +62,7 @@ lint-scripts: ## Run ruff and shellcheck on the scripts of the known issues
 $(GOLANGCI_LINT):
 	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-check-generated: ## Fail if generated code differs from its generator's output
+check-generated: ## Fail if generated code or a generated page differs from its generator's output
 	scripts/check-generated.sh
 
 cross: ## Build and vet for linux/arm64

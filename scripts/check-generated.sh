@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Fails if `go generate` changes a Go or assembly file.
+# Fails if `go generate` changes a Go or assembly file, or a page of the manual.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 hash_sources() {
-	find cmd internal \( -name '*.go' -o -name '*.s' \) -print0 | sort -z | xargs -0 sha256sum
+	find cmd internal docs \( -name '*.go' -o -name '*.s' -o -name '*.md' \) -print0 | sort -z | xargs -0 sha256sum
 }
 
 expected=$(hash_sources)

@@ -12,9 +12,9 @@ import (
 
 // ASPAConfig lists the providers of one AS.
 type ASPAConfig struct {
-	// ASN defaults to the CA's own.
+	// ASN is the member's AS number to which the list applies. Default: the CA's `asn`.
 	ASN uint32 `toml:"asn,omitempty"`
-	// Providers is in any order. AS 0 alone states that there are none.
+	// Providers lists at most 10,000 AS numbers. `[0]` states that there are none.
 	Providers []uint32 `toml:"providers"`
 }
 

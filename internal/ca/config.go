@@ -24,43 +24,50 @@ const (
 
 // Config is the configuration file of `pathseal ca run`.
 type Config struct {
-	daemon.Common
-	// TrustAnchor selects the federation's CA. A member sets ASN instead.
-	TrustAnchor bool   `toml:"trust_anchor,omitempty"`
-	ASN         uint32 `toml:"asn,omitempty"`
-	// KeyFile and CertificateFile hold the CA's own RSA key and resource certificate, in PEM.
-	KeyFile         config.Path `toml:"key_file,omitempty"`
+	daemon.Common `reload:"restart"`
+	// TrustAnchor selects the federation's CA, which has no `asn`, routers or ROAs.
+	TrustAnchor bool `toml:"trust_anchor,omitempty" reload:"restart"`
+	// ASN is the member's AS number. The trust anchor and a hosting process omit it.
+	ASN uint32 `toml:"asn,omitempty" reload:"restart"`
+	// KeyFile holds the CA's RSA key. Keep it outside the data directory, and back it up. A hosting process omits it.
+	KeyFile config.Path `toml:"key_file,omitempty" reload:"restart"`
+	// CertificateFile holds the CA's resource certificate. A member's CA issues under the published one if that differs. A hosting process
+	// omits it.
 	CertificateFile config.Path `toml:"certificate_file,omitempty"`
-	// Repository lists the API address (host:port) of each replica.
-	Repository []string `toml:"repository"`
-	// EventLogFile receives api.KeyEvent lines. The default is events.jsonl in the data directory.
-	EventLogFile config.Path `toml:"event_log_file,omitempty"`
-	// ManifestLifetime is the validity of manifests and CRLs. They are reissued after a seventh of it.
-	ManifestLifetime config.Duration `toml:"manifest_lifetime,omitempty"`
+	// Repository lists the `host:port` of every replica.
+	Repository []string `toml:"repository" reload:"restart"`
+	// EventLogFile receives this host's key events and rollover timings, as JSON lines. Default: `events.jsonl` in the data directory.
+	EventLogFile config.Path `toml:"event_log_file,omitempty" reload:"restart"`
+	// ManifestLifetime is the validity of the manifest and the CRL, at least 7 s. They are reissued after a seventh of it.
+	ManifestLifetime config.Duration `toml:"manifest_lifetime,omitempty" reload:"restart"`
 
-	// MembersDirectory holds the member certificates that a trust anchor publishes.
-	MembersDirectory config.Path `toml:"members_directory,omitempty"`
+	// MembersDirectory holds the trust anchor's queued requests and its copy of the federation's log. `trust_anchor` requires it.
+	MembersDirectory config.Path `toml:"members_directory,omitempty" reload:"restart"`
 
 	// HostedDirectory selects a process that hosts members' CAs, and holds the authority directory of each.
-	HostedDirectory config.Path `toml:"hosted_directory,omitempty"`
-	// HostedPeers lists the API addresses of the other hosting processes.
-	HostedPeers []string `toml:"hosted_peers,omitempty"`
+	HostedDirectory config.Path `toml:"hosted_directory,omitempty" reload:"restart"`
+	// HostedPeers lists the `api_listen` of the other hosting processes.
+	HostedPeers []string `toml:"hosted_peers,omitempty" reload:"restart"`
 
-	// KeyLifetime is the age at which a router key is overdue. Keys roll between 21/30 and 28/30 of it.
+	// KeyLifetime is the age at which a router key is overdue, from 1 s to the default. Keys roll between 21/30 and 28/30 of it.
 	KeyLifetime config.Duration `toml:"key_lifetime,omitempty"`
-	// Freeze keeps the schedule from starting rollovers.
+	// Freeze keeps the schedule from starting rollovers. Removing it and reloading resumes the schedule, unless `schedule freeze` has stopped
+	// it too.
 	Freeze bool `toml:"freeze,omitempty"`
-	// SilenceTimeout is the federation's longest BGP hold time plus restart time. A gate skips
-	// a router that has been silent for this long and for two cycles.
+	// SilenceTimeout must be at least the federation's longest `hold_time` plus `restart_time`. A gate skips a router that has been silent
+	// for this long and for two cycles.
 	SilenceTimeout config.Duration `toml:"silence_timeout,omitempty"`
-	// ROAFile lists further ROA payloads, one "PREFIX [MAX_LENGTH [ORIGIN_ASN]]" per line.
-	ROAFile config.Path    `toml:"roa_file,omitempty"`
-	ROAs    []ROAConfig    `toml:"roa,omitempty"`
-	ASPAs   []ASPAConfig   `toml:"aspa,omitempty"`
+	// ROAFile lists further ROAs, one `PREFIX [MAX_LENGTH [ORIGIN_ASN]]` per line.
+	ROAFile config.Path `toml:"roa_file,omitempty"`
+	// ROAs authorizes an origin for one prefix.
+	ROAs []ROAConfig `toml:"roa,omitempty"`
+	// ASPAs lists the providers of one AS.
+	ASPAs []ASPAConfig `toml:"aspa,omitempty"`
+	// Routers enrols a signing router. A member has at most 1,024.
 	Routers []RouterConfig `toml:"router,omitempty"`
-	// Caches is what the routers that join get as their own [[cache]] tables.
+	// Caches names a cache that routers get in their configuration when they join.
 	Caches []api.JoinCache `toml:"cache,omitempty"`
-	// RemovedRouters is written by `ca decommission-router`.
+	// RemovedRouters decommissions a router, also at a start. `ca decommission-router` writes it.
 	RemovedRouters []RouterRemoval `toml:"removed_router,omitempty"`
 }
 

@@ -8,6 +8,8 @@ import (
 	"pathseal.example/pathseal/internal/node/daemon"
 )
 
+// alarmFederationLogNotSaved (warning) means that the copy of the federation's log cannot be written. Action: Free space, or repair the
+// disk.
 const alarmFederationLogNotSaved = "federation_log_not_saved"
 
 // holdFederationLog makes a member's CA keep a copy of the federation's log, and push what a recovery has lost of it, until ctx ends.

@@ -11,6 +11,8 @@ import (
 	"pathseal.example/pathseal/internal/node/keystore"
 )
 
+// alarmKeyStoreUnavailable (critical) means that the CA's token or TPM does not sign, so nothing is published. Action: Restore it, or run
+// `ca takeover` at a standby that reaches it.
 const alarmKeyStoreUnavailable = "key_store_unavailable"
 
 // watchKeyStore makes a signature with each key that is in a store, so that a failure shows before an emergency needs the key.

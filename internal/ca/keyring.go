@@ -21,8 +21,12 @@ import (
 )
 
 const (
+	// alarmCAKeyUnavailable (critical) means that the CA cannot derive a key of its own rollover. Action: Copy `tls-authority.json` from the
+	// CA that started it.
 	alarmCAKeyUnavailable = "ca_key_unavailable"
-	alarmCAKeyNotSaved    = "ca_key_not_saved"
+	// alarmCAKeyNotSaved (warning) means that `key_file` or `certificate_file` cannot be written, so the CA's own rollover does not finish.
+	// Action: Make them writable.
+	alarmCAKeyNotSaved = "ca_key_not_saved"
 )
 
 // keyRing selects the CA's issuers from what the repository knows about its keys. It keeps no

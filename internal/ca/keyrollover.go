@@ -20,6 +20,8 @@ import (
 )
 
 const (
+	// alarmCARolloverStalled (warning) means that a phase of the CA's own rollover, other than `stage` and `distribute`, has lasted three
+	// cycles. Action: See what the text says it waits for.
 	alarmCARolloverStalled = "ca_rollover_stalled"
 	maxStagingPeriod       = 30 * day
 )

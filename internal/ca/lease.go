@@ -17,9 +17,14 @@ import (
 const (
 	leaseFileName = "lease.json"
 
+	// alarmLeaseNotSaved (critical) means that the lease cannot be written. Action: Free space, or repair the disk.
 	alarmLeaseNotSaved = "lease_not_saved"
-	alarmSuperseded    = "ca_superseded"
-	alarmNotCertified  = "ca_not_certified"
+	// alarmSuperseded (warning) means that another process took the lease, and this one is now a standby. Action: Check that the new holder
+	// is yours. A restart clears the alarm.
+	alarmSuperseded = "ca_superseded"
+	// alarmNotCertified (critical) means that the trust anchor has revoked this CA, or certifies another key. Action: Send the federation a
+	// new `member request`.
+	alarmNotCertified = "ca_not_certified"
 )
 
 // NewLeaseFile returns the file of a lease.Renewer.

@@ -18,8 +18,10 @@ const (
 	// RecordTimeout bounds the wait until the repository has stored a request.
 	RecordTimeout = 10 * time.Second
 
+	// alarmLedgerNotSaved (warning) means that the copy of the ledger cannot be written. Action: Free space, or repair the disk.
 	alarmLedgerNotSaved = "ledger_not_saved"
-	// AlarmLedgerNotWritten is raised while the repository lacks a decision of this CA.
+	// AlarmLedgerNotWritten (warning or critical) means that the repository lacks a decision of this CA. The CA retries. Action: Fix the
+	// cause in the text.
 	AlarmLedgerNotWritten = "ledger_not_written"
 )
 

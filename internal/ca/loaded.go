@@ -19,7 +19,9 @@ type LoadedConfig struct {
 // RouterRemoval decommissions a router, also at a start. The absence of a [[router]] table does not,
 // because the configuration may be older than the enrolment.
 type RouterRemoval struct {
-	Name string    `toml:"name"`
+	// Name is the router's name.
+	Name string `toml:"name"`
+	// Time is when it was decommissioned.
 	Time time.Time `toml:"time"`
 }
 

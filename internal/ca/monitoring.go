@@ -9,12 +9,21 @@ import (
 	"pathseal.example/pathseal/internal/node/daemon"
 )
 
-// Alarm codes. docs/ca.md explains each.
+// Alarm codes.
 const (
-	alarmClockAhead               = "ca_clock_ahead"
-	alarmManifestExpiring         = "manifest_expiring"
-	alarmCertificateExpiring      = "ca_certificate_expiring"
-	AlarmRepositoryUnreachable    = "repository_unreachable"
+	// alarmClockAhead (critical) means that the CA's clock is over 45 minutes ahead of the repository's, so it publishes nothing. Action:
+	// Correct the clock.
+	alarmClockAhead = "ca_clock_ahead"
+	// alarmManifestExpiring (critical) means that two daily reissues were missed. The network's keys leave every view in less than four days.
+	// Action: Fix the cause of `publication_failed`.
+	alarmManifestExpiring = "manifest_expiring"
+	// alarmCertificateExpiring (critical) means that the CA's certificate expires within 60 days, because its renewal has failed. Action:
+	// Have the federation run `federation renew`.
+	alarmCertificateExpiring = "ca_certificate_expiring"
+	// AlarmRepositoryUnreachable (warning) means that the CA reaches no quorum of replicas, so rollovers wait. Action: Run `repo status`.
+	AlarmRepositoryUnreachable = "repository_unreachable"
+	// alarmPublicationStateNotSaved (critical) means that the state of the publication cannot be written. Action: Free space, or repair the
+	// disk.
 	alarmPublicationStateNotSaved = "publication_state_not_saved"
 )
 

@@ -22,7 +22,7 @@ func renameSettingFile(t *testing.T, setting *config.Path) {
 func TestReloadRefusesAnotherKeyFile(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	renameSettingFile(t, &f.memberSettings.KeyFile)
-	require.ErrorContains(t, f.reloadMember(), "other changes need a restart")
+	require.ErrorContains(t, f.reloadMember(), "changing key_file requires a restart")
 }
 
 func TestCARolloverWritesTheReloadedCertificateFile(t *testing.T) {

@@ -19,10 +19,11 @@ const maxROAFileLineCount = 2 * publication.MaxROAPayloadCount
 
 // ROAConfig authorizes an origin for one prefix.
 type ROAConfig struct {
+	// Prefix must be within the member's certificate.
 	Prefix netip.Prefix `toml:"prefix"`
-	// MaxLength defaults to the prefix length.
+	// MaxLength is the longest authorized prefix length. Default: that of `prefix`.
 	MaxLength int `toml:"max_length,omitempty"`
-	// ASN defaults to the CA's own. AS0 authorizes no origin (RFC 6483 section 4).
+	// ASN is the origin. 0 authorizes none (RFC 6483 section 4). Default: the CA's `asn`.
 	ASN *uint32 `toml:"asn,omitempty"`
 }
 

@@ -16,23 +16,25 @@ import (
 type RouterConfig struct {
 	// Name is the name in the router's TLS certificate.
 	Name string `toml:"name"`
-	// Address is the host:port of the router's API.
+	// Address is the router's `api_listen`. Omit it with `dials_ca` or `external`.
 	Address string `toml:"address,omitempty"`
-	// DialsCA replaces Address for a router that connects to the CA.
+	// DialsCA marks a router that connects to the CA, through its own setting `ca`.
 	DialsCA bool `toml:"dials_ca,omitempty"`
-	// ASN is the AS number for which the router signs. The default is the CA's.
+	// ASN is the AS number for which the router signs. Default: the CA's `asn`.
 	ASN uint32 `toml:"asn,omitempty"`
-	// StandardRTR marks a router behind standard RTR caches, which cannot report.
+	// StandardRTR marks a router that has only standard RTR caches, and so cannot report to the gates.
 	StandardRTR bool `toml:"standard_rtr,omitempty"`
-	// External marks a router that generates its own keys and has no Pathseal API.
+	// External marks another vendor's router, which generates its own keys.
 	External bool `toml:"external,omitempty"`
 	// RTRAddress is the source address of an external router's RTR session. Without it, sessions are only counted.
 	RTRAddress netip.Addr `toml:"rtr_address,omitempty"`
-	// The optional commands of an external router are executable files. They print a
-	// certification request for a new key, switch to a key, and stop signing with a revoked key.
+	// RequestCommand is an executable that makes an external router generate a key, and prints its certification request.
 	RequestCommand config.Path `toml:"request_command,omitempty"`
-	SwitchCommand  config.Path `toml:"switch_command,omitempty"`
-	StopCommand    config.Path `toml:"stop_command,omitempty"`
+	// SwitchCommand is an executable that makes an external router sign with the key `$PATHSEAL_SKI`, and re-advertise every route.
+	SwitchCommand config.Path `toml:"switch_command,omitempty"`
+	// StopCommand is an executable that makes an external router stop signing with the revoked key `$PATHSEAL_SKI`, and re-advertise its
+	// routes unsigned.
+	StopCommand config.Path `toml:"stop_command,omitempty"`
 }
 
 // IsReporting reports whether the router sends the reports that rollover gates wait for.

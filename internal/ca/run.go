@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os/signal"
 	"path/filepath"
-	"reflect"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -242,10 +241,11 @@ func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
 		if err != nil {
 			return err
 		}
-		isSameEnrolment := files.issuer.Certificate.GetEnrolmentSKI() == n.GetIssuer().Certificate.GetEnrolmentSKI()
-		if !isSameEnrolment || !reflect.DeepEqual(files.selectFixedSettings(), n.Settings.selectFixedSettings()) {
-			return config.InputErrorf("%s: a reload can change only [[router]], [[roa]], roa_file, certificate_file, "+
-				"key_lifetime, freeze and silence_timeout; other changes need a restart", n.ConfigPath)
+		if setting := config.FindRestartSetting(n.Settings, files.Config); setting != "" {
+			return config.InputErrorf("%s: changing %s requires a restart", n.ConfigPath, setting)
+		}
+		if files.issuer.Certificate.GetEnrolmentSKI() != n.GetEnrolmentSKI() {
+			return config.InputErrorf("%s: a certificate_file of another enrolment requires a restart", n.ConfigPath)
 		}
 		published := *files // certificate_file may be older than the published certificate.
 		published.issuer = n.GetIssuer()
@@ -261,14 +261,6 @@ func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
 		n.keys.setStored(files.issuer, files.CertificateFile.String())
 		return nil
 	})
-}
-
-// selectFixedSettings returns the settings that a reload cannot change.
-func (c *Config) selectFixedSettings() Config {
-	return Config{
-		Common: c.Common, TrustAnchor: c.TrustAnchor, ASN: c.ASN, Repository: c.Repository, KeyFile: c.KeyFile,
-		EventLogFile: c.EventLogFile, ManifestLifetime: c.ManifestLifetime, MembersDirectory: c.MembersDirectory,
-	}
 }
 
 // GetEnrolmentSKI identifies the CA's enrolment. If it changes, the earlier certificates are void.

@@ -14,7 +14,9 @@ import (
 
 const (
 	archiveDirectoryName = "archive"
-	alarmArchiveFailed   = "cache_archive_failed"
+	// alarmArchiveFailed (warning) means that a federation cache cannot save its copy of the repository. Action: Free space, or repair the
+	// disk.
+	alarmArchiveFailed = "cache_archive_failed"
 )
 
 // archivedMirror passes each update of a mirror to an archive.

@@ -13,17 +13,18 @@ import (
 // Config is the configuration file of `pathseal cache run`.
 type Config struct {
 	daemon.Common
-	// Listen is the host:port of RTR over mutual TLS.
+	// Listen is the `host:port` of RTR over mutual TLS. Default: required without `tcp_listen`.
 	Listen string `toml:"listen,omitempty"`
-	// TCPListen is the host:port of standard RTR over plain TCP. Empty disables it. It is off by
-	// default because it is unauthenticated; set it for routers of other vendors on a protected
-	// network. See journal/rtr-extensions.md.
+	// TCPListen is the `host:port` of standard RTR over plain TCP, for other vendors' routers. It is off by default because it is
+	// unauthenticated: bind it to a protected network.
+	//
+	// See journal/rtr-extensions.md.
 	TCPListen string `toml:"tcp_listen,omitempty"`
-	// TALFile is the trust anchor locator (RFC 8630).
+	// TALFile is the trust anchor locator (RFC 8630). Only its key is used: the certificate comes from `repository`.
 	TALFile config.Path `toml:"tal_file"`
-	// Repository lists the API address (host:port) of each replica.
+	// Repository lists the `host:port` of each replica, in the order in which they are tried. List the nearest one first.
 	Repository []string `toml:"repository"`
-	// Push enables the long-polls of the repository. LoadConfig defaults it to true.
+	// Push makes the cache long-poll the repository for changes and probes.
 	Push bool `toml:"push"`
 }
 

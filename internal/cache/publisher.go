@@ -23,10 +23,19 @@ import (
 
 // The alarm codes of a cache.
 const (
-	alarmReadFailed         = "repository_read_failed"
+	// alarmReadFailed (warning) means that the last read failed, for example without a quorum or with a wrong `tal_file`. Action: Fix the
+	// cause in the text.
+	alarmReadFailed = "repository_read_failed"
+	// alarmRevocationsUnsaved (warning) means that revocation records cannot be written. The cache still serves them. Action: Free space, or
+	// repair the disk.
 	alarmRevocationsUnsaved = "revocations_unsaved"
-	alarmROALimit           = "roa_limit_exceeded"
-	alarmViewStale          = "view_stale"
+	// alarmROALimit (critical) means that the repository has too many ROAs, so those of the largest members are left out. Action: Have the
+	// member withdraw the excess, or revoke it.
+	alarmROALimit = "roa_limit_exceeded"
+	// alarmViewStale (critical) means that no read has succeeded for two cycles. Action: Restore the quorum or the path to it.
+	alarmViewStale = "view_stale"
+	// alarmValidationProblems (warning) means that published objects are invalid and ignored. Action: Run `cache status`, and have their
+	// owner republish. Check the cache's clock.
 	alarmValidationProblems = "validation_problems"
 )
 

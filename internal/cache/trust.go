@@ -6,6 +6,7 @@ import (
 	"pathseal.example/pathseal/internal/rpki"
 )
 
+// alarmTrustAnchorReplaced (warning) means that `tal_file` names an earlier key of the trust anchor. Action: Replace the file.
 const alarmTrustAnchorReplaced = "trust_anchor_replaced"
 
 // trustFollower is the state with which a publisher follows the trust anchor and the TLS revocations.

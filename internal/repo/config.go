@@ -19,7 +19,8 @@ const maxReplicaCount = 9
 // all use api_listen. The replica's own name is the one in its TLS certificate.
 type Config struct {
 	daemon.Common
-	// Replicas lists every replica, this one included, in the same order in every replica's file.
+	// Replicas lists every replica, this one included, in the same order in every replica's file. The number must be odd and at most 9,
+	// normally 5. A reload applies the other replicas' names and addresses, but not another number.
 	Replicas []ReplicaConfig `toml:"replica"`
 }
 
@@ -27,7 +28,7 @@ type Config struct {
 type ReplicaConfig struct {
 	// Name is the name in the replica's TLS certificate.
 	Name string `toml:"name"`
-	// Address is the host:port at which this replica reaches the other's api_listen.
+	// Address is the `host:port` at which this replica reaches the other's `api_listen`.
 	Address string `toml:"address"`
 }
 

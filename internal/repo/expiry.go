@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// alarmManifestExpiring (warning or critical) means that the named networks' CAs (AS0 is the trust anchor) have missed two reissues, so
+	// four days remain. It is critical in the last day. Action: Have them start a CA.
 	alarmManifestExpiring = "member_manifest_expiring"
 	maxNamedMemberCount   = 8
 )

@@ -17,12 +17,21 @@ import (
 
 // The federation's alarms, which every replica raises.
 const (
-	alarmKeyDue                = "ledger_key_due"
-	alarmKeyOverdue            = "ledger_key_overdue"
-	alarmEmergency             = "ledger_emergency"
-	alarmScheduleFrozen        = "ledger_schedule_frozen"
+	// alarmKeyDue (warning) means that a key has been in use for 28 days, so its CA's schedule has missed it. Action: Contact the member.
+	alarmKeyDue = "ledger_key_due"
+	// alarmKeyOverdue (critical) means that a key has been in use for more than 30 days. Action: Contact the member.
+	alarmKeyOverdue = "ledger_key_overdue"
+	// alarmEmergency (warning or critical) means that an emergency is in progress. It is critical an hour after `--suspected-at`, or else
+	// after its start. Action: If it stalls, run `key revoke --as-federation`.
+	alarmEmergency = "ledger_emergency"
+	// alarmScheduleFrozen (warning) means that a member has frozen its schedule. Action: Have it resumed before a key is overdue.
+	alarmScheduleFrozen = "ledger_schedule_frozen"
+	// alarmRevocationUnpublished (warning) means that a key was revoked a cycle ago, but its CA still publishes the certificate, so standard
+	// validators accept it. Action: Have the CA started. Give validators the SLURM file.
 	alarmRevocationUnpublished = "ledger_revocation_unpublished"
-	alarmQuota                 = "ledger_quota"
+	// alarmQuota (warning) means that a member has used nine tenths of its ledger quota, above which it gets no new key. Action: Find out why
+	// it rolls so often.
+	alarmQuota = "ledger_quota"
 )
 
 // setListAlarm raises the alarm code if there are subjects, and names the first few.

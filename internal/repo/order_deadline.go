@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// alarmOrderOverdue (critical) means that the leader cannot commit the revocations at the deadline of a federation-wide emergency. It
+	// retries. Action: Run `key revoke --as-federation`, which needs no leader.
 	alarmOrderOverdue = "order_overdue"
 	// maxOrderCheckInterval bounds how long a key stays valid that is published after the deadline of its order.
 	maxOrderCheckInterval = time.Second

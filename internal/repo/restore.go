@@ -19,6 +19,8 @@ import (
 	"pathseal.example/pathseal/internal/repo/consensus"
 )
 
+// alarmRestoreFailed (critical) means that the writes that a recovery left out are not restored yet. The replica retries. Action: If the
+// text names a network, start its CA.
 const alarmRestoreFailed = "repo_restore_failed"
 
 // concernsOneNetwork reports whether err, the result of a merge, is nil or need not delay another network's writes.

@@ -16,6 +16,8 @@ import (
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
+// alarmRevocationsUnsaved (critical) means that `revocations.log` cannot be written, so the replica acknowledges no revocation record.
+// Action: Free space, or repair the disk.
 const alarmRevocationsUnsaved = "repo_revocations_unsaved"
 
 // openRevocations gives r its revocation records. disk is the replica's at its start.

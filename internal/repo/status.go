@@ -16,12 +16,21 @@ import (
 
 // Alarm codes.
 const (
-	alarmNoFederationCache  = "federation_cache_missing"
-	alarmNoQuorum           = "repo_no_quorum"
+	// alarmNoFederationCache (warning) means that the leader has heard only from members' caches for a cycle, so only iBGP peers relay.
+	// Action: Run two caches of the federation.
+	alarmNoFederationCache = "federation_cache_missing"
+	// alarmNoQuorum (critical) means that this replica has no leader, and serves only revocation records. The text says why. Action: Run
+	// `repo status`, and start the missing replicas.
+	alarmNoQuorum = "repo_no_quorum"
+	// alarmReplicaUnreachable (warning) means that the leader cannot reach the named replicas. Action: Start or replace them.
 	alarmReplicaUnreachable = "repo_replica_unreachable"
-	alarmRolledBack         = "repo_rolled_back"
-	alarmWriteFailed        = "repo_write_failed"
-	alarmCompactionFailed   = "repo_compaction_failed"
+	// alarmRolledBack (critical) means that a federation cache has seen a later position than the repository has. Action: Run `repo recover`.
+	alarmRolledBack = "repo_rolled_back"
+	// alarmWriteFailed (critical) means that a write to the log has failed or hangs. Action: Free space, or repair the disk.
+	alarmWriteFailed = "repo_write_failed"
+	// alarmCompactionFailed (warning) means that a snapshot could not be written, so the log keeps growing. Action: Free space, or repair the
+	// disk.
+	alarmCompactionFailed = "repo_compaction_failed"
 )
 
 func describeReplica(content *state, status consensus.Status) api.RepoStatus {

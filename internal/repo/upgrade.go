@@ -16,6 +16,8 @@ import (
 	"pathseal.example/pathseal/internal/rpki"
 )
 
+// alarmUpgradeIncomplete (warning) means that the named replica is down or not upgraded, so the repository keeps its earlier format.
+// Action: Upgrade or replace it.
 const alarmUpgradeIncomplete = "repo_upgrade_incomplete"
 
 var errNoLedger = httpapi.Errorf(http.StatusNotImplemented, "the ledger starts once every replica runs this release")

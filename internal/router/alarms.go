@@ -102,7 +102,7 @@ func (a *routingAlarms) checkSessions(now time.Time) {
 		items = append(items, item)
 	}
 	a.downSince = downSince
-	a.setAlarm("peer_down", severity, "BGP sessions are down", items)
+	a.setAlarm(alarmPeerDown, severity, "BGP sessions are down", items)
 }
 
 // checkReleases reports the Pathseal peers that lack bgp.FeatureMissingKeys, which every release since v0.3.0 offers.
@@ -114,7 +114,7 @@ func (a *routingAlarms) checkReleases() {
 			items = append(items, fmt.Sprintf("%q (AS%d)", p.config.Name, p.config.ASN))
 		}
 	}
-	a.setAlarm("peer_release_unsupported", daemon.SeverityWarning, model.UpgradeAdvice, items)
+	a.setAlarm(alarmPeerReleaseUnsupported, daemon.SeverityWarning, model.UpgradeAdvice, items)
 }
 
 func (a *routingAlarms) checkBFD() {
@@ -124,7 +124,7 @@ func (a *routingAlarms) checkBFD() {
 			items = append(items, fmt.Sprintf("%q (%s)", p.config.Name, connector.Status().BFDState))
 		}
 	}
-	a.setAlarm("bfd_down", daemon.SeverityWarning, "BFD is not up, so only hold_time detects a failure of these peers", items)
+	a.setAlarm(alarmBFDDown, daemon.SeverityWarning, "BFD is not up, so only hold_time detects a failure of these peers", items)
 }
 
 // checkRejections reports a peer that sends mostly paths which only a route server may send. Single
@@ -140,7 +140,7 @@ func (a *routingAlarms) checkRejections() {
 			}
 		}
 	})
-	a.setAlarm("peer_routes_rejected", daemon.SeverityWarning,
+	a.setAlarm(alarmPeerRoutesRejected, daemon.SeverityWarning,
 		"routes are rejected because their paths lack the peer's ASN, which needs route_server = true", items)
 }
 
@@ -156,7 +156,7 @@ func (a *routingAlarms) checkFormats() {
 			}
 		}
 	})
-	a.setAlarm("peer_lacks_packed_format", daemon.SeverityWarning,
+	a.setAlarm(alarmPeerLacksPackedFormat, daemon.SeverityWarning,
 		"packed routes are sent unsigned, because these BGPsec peers lack that format or its batch signatures", items)
 }
 
@@ -180,7 +180,7 @@ func (a *routingAlarms) checkOwnOrigins() {
 			items = append(items, tx.GetPrefix(index).String())
 		}
 	}, nil)
-	a.setAlarm("own_origin_invalid", daemon.SeverityWarning,
+	a.setAlarm(alarmOwnOriginInvalid, daemon.SeverityWarning,
 		"other networks reject these originated prefixes, because a ROA contradicts them", items)
 }
 
@@ -189,14 +189,14 @@ func (a *routingAlarms) checkKernel() {
 		return
 	}
 	status := a.router.kernel.writer.GetStatus()
-	a.router.daemon.Alarms.Set(status.RefusedCount > 0, "kernel_routes_refused", daemon.SeverityCritical,
+	a.router.daemon.Alarms.Set(status.RefusedCount > 0, alarmKernelRoutesRefused, daemon.SeverityCritical,
 		fmt.Sprintf("%d routes are not in the kernel: %v", status.RefusedCount, status.LastErr))
-	a.router.daemon.Alarms.Set(status.LastingDifference != nil, "kernel_routes_differ", daemon.SeverityCritical,
+	a.router.daemon.Alarms.Set(status.LastingDifference != nil, alarmKernelRoutesDiffer, daemon.SeverityCritical,
 		fmt.Sprint(status.LastingDifference))
 	var items []string
 	for _, address := range status.UnresolvableNextHops {
 		items = append(items, address.String())
 	}
-	a.setAlarm("next_hop_unresolvable", daemon.SeverityWarning,
+	a.setAlarm(alarmNextHopUnresolvable, daemon.SeverityWarning,
 		"routes are excluded from selection, because no route leads to their next hops", items)
 }

@@ -37,6 +37,6 @@ func (a *routingAlarms) checkOwnASPA() {
 			}
 		}
 	}
-	a.setAlarm("own_aspa_incomplete", daemon.SeverityCritical,
+	a.setAlarm(alarmOwnASPAIncomplete, daemon.SeverityCritical,
 		"other networks reject the routes that these providers pass on, because the ASPA of this AS omits them", items)
 }

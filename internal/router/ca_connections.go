@@ -10,6 +10,8 @@ import (
 	"pathseal.example/pathseal/internal/node/reverse"
 )
 
+// alarmCAUnreachable (warning) means that a CA of `ca` has been unreachable for a cycle. Signing continues. Action: Start it, or remove
+// its address.
 const alarmCAUnreachable = "ca_unreachable"
 
 func (c *Config) validateCAs() error {

@@ -29,60 +29,87 @@ const MaxPrependCount = 127
 
 // Config is a router's configuration file.
 type Config struct {
-	daemon.Common
-	ASN      uint32     `toml:"asn"`
-	RouterID netip.Addr `toml:"router_id"`
-	Listen   string     `toml:"listen"`
-	BGPsec   bool       `toml:"bgpsec"`
-	// SignatureFormat is that of the routes that the router signs first. MaxSetSize limits their prefix sets.
+	daemon.Common `reload:"restart"`
+	// ASN is the router's AS number.
+	ASN uint32 `toml:"asn" reload:"restart"`
+	// RouterID is the BGP identifier, an IPv4 address.
+	RouterID netip.Addr `toml:"router_id" reload:"restart"`
+	// Listen is the `host:port` for BGP connections.
+	Listen string `toml:"listen" reload:"restart"`
+	// BGPsec makes the router validate and sign paths (RFC 8205). It requires a `[[cache]]`.
+	BGPsec bool `toml:"bgpsec" reload:"restart"`
+	// SignatureFormat is `bgpsec` or `packed`: the format of the routes that this router signs first. Default: `"bgpsec"`.
 	SignatureFormat model.SignatureFormat `toml:"signature_format,omitempty"`
-	MaxSetSize      uint16                `toml:"max_set_size,omitempty"`
-	// BatchSignatures lets up to 32 of the router's attestations share a signature, which shortens re-signs and table transfers.
-	// It is off by default, because a router of release 0.3 anywhere downstream would get those routes unsigned. Turn it on once
-	// the island has no such router. See journal/batch-signatures.md.
+	// MaxSetSize limits the prefixes under one signature, from 1 to the default. It requires the packed format.
+	MaxSetSize uint16 `toml:"max_set_size,omitempty"`
+	// BatchSignatures lets up to 32 packed attestations share a signature, which shortens re-signs and table transfers. It is off by default,
+	// because a router of v0.3.0 anywhere downstream would get those routes unsigned. Turn it on once the island has no such router.
+	//
+	// See journal/batch-signatures.md.
 	BatchSignatures bool `toml:"batch_signatures,omitempty"`
-	// Originate and the lines "PREFIX [PREPEND_COUNT]" of OriginateFile list the network's own prefixes.
-	Originate     []netip.Prefix `toml:"originate,omitempty"`
-	OriginateFile config.Path    `toml:"originate_file,omitempty"`
-	// PrependCount is the number of extra copies of ASN on every route sent over eBGP.
+	// Originate lists the network's own prefixes.
+	Originate []netip.Prefix `toml:"originate,omitempty"`
+	// OriginateFile lists more of them, one `PREFIX [PREPEND_COUNT]` per line.
+	OriginateFile config.Path `toml:"originate_file,omitempty"`
+	// PrependCount is the number of extra copies of `asn` on every route sent over eBGP, at most 127.
 	PrependCount uint8 `toml:"prepend_count,omitempty" config:"zero"`
-	// CAs lists the api_listen of the network's active and standby CAs, which the router then dials.
+	// CAs lists the `api_listen` of the network's active and standby CAs, which the router then dials.
 	CAs []string `toml:"ca,omitempty"`
-	// SigningKeyFile is a PKCS #8 key, for a router that no Pathseal CA manages.
+	// SigningKeyFile is a PKCS #8 key, for a router that no Pathseal CA manages. To roll it, publish the new key, replace the file and
+	// reload. Adding or removing the setting needs a restart.
 	SigningKeyFile config.Path `toml:"signing_key_file,omitempty"`
-	PreferSigned   string      `toml:"prefer_signed,omitempty"`
-	// AcceptInvalidOrigins uses routes that RFC 6811 marks invalid.
+	// PreferSigned says where selection prefers signed routes: `before-path-length` or `after-path-length`. Keep it uniform within a network,
+	// or selection can oscillate.
+	PreferSigned string `toml:"prefer_signed,omitempty"`
+	// AcceptInvalidOrigins leaves the routes that a ROA contradicts (RFC 6811) to the import policies.
 	AcceptInvalidOrigins bool `toml:"accept_invalid_origins,omitempty"`
-	// CustomerCommunity marks the routes of customers for iBGP peers that are not Pathseal routers.
+	// CustomerCommunity is the standard or large community that marks customers' routes for other vendors' routers in the AS.
 	CustomerCommunity string `toml:"customer_community,omitempty"`
-	// ClusterID is the CLUSTER_ID of a route reflector (RFC 4456). It defaults to RouterID.
+	// ClusterID is the CLUSTER_ID of a route reflector (RFC 4456). Default: `router_id`.
 	ClusterID netip.Addr `toml:"cluster_id,omitempty"`
-	// HoldTime defaults to 90 s, or with BGPsec to a shorter cycle; zero disables keepalives.
-	HoldTime     *config.Duration `toml:"hold_time,omitempty"`
-	SendHoldTime config.Duration  `toml:"send_hold_time,omitempty"`
-	RestartTime  config.Duration  `toml:"restart_time,omitempty"`
-	ConnectRetry config.Duration  `toml:"connect_retry,omitempty"`
-	// AllowLongTimers accepts timers with which legacy peers keep a failed router's revoked routes beyond two cycles. It is for labs,
-	// whose cycles of seconds would otherwise need hold times that a busy machine misses.
-	// See journal/bugs/legacy-router-keeps-revoked-route.md.
+	// HoldTime is 3 s to 65,535 s, or `0s` for no keepalives. With `bgpsec` it is capped at one cycle or 90 s, whichever is more, `0s` means
+	// that cap, and the default is at most a cycle, but at least 3 s.
+	HoldTime *config.Duration `toml:"hold_time,omitempty" reload:"restart"`
+	// SendHoldTime closes the session of a peer that reads nothing (RFC 9687). It must exceed `hold_time`, and its default is at least twice
+	// that.
+	SendHoldTime config.Duration `toml:"send_hold_time,omitempty" reload:"restart"`
+	// RestartTime is the time of graceful restart (RFC 4724), 1 s to 4,095 s. With `bgpsec` it is capped at half a cycle or, if that is more,
+	// at the lesser of two cycles and 2 minutes. Its default is then at most two thirds of what the default `hold_time` leaves of two cycles.
+	RestartTime config.Duration `toml:"restart_time,omitempty" reload:"restart"`
+	// ConnectRetry is the longest delay between connection attempts.
+	ConnectRetry config.Duration `toml:"connect_retry,omitempty" reload:"restart"`
+	// AllowLongTimers is for labs with cycles below 3 minutes. Without it, `bgpsec` requires that `hold_time` plus 1.5 times `restart_time`
+	// is at most two cycles, which bounds how long legacy peers keep a failed router's revoked routes.
+	//
+	// Cycles of seconds would otherwise need hold times that a busy machine misses. See journal/bugs/legacy-router-keeps-revoked-route.md.
 	AllowLongTimers bool `toml:"allow_long_timers,omitempty"`
-	// ViewWait is how long the router waits for a fresh view and its signing key before it starts BGP.
+	// ViewWait is how long the router waits for its first view, its ROA sources and its signing key before it starts BGP.
 	ViewWait config.Duration `toml:"view_wait,omitempty"`
-	// KernelTable is the number of the kernel routing table that gets the selected routes. Zero means none.
-	KernelTable uint32 `toml:"kernel_table,omitempty" config:"zero"`
-	// MaxPaths limits the equal routes that share a prefix's traffic in the kernel. Zero means one.
-	MaxPaths uint16 `toml:"max_paths,omitempty"`
-	// KeyTableMiB is the memory budget of the verifier's precomputed tables.
-	KeyTableMiB uint16                    `toml:"key_table_mib,omitempty"`
-	Transitions TransitionsConfig         `toml:"transitions,omitempty"`
-	Caches      []view.CacheConfig        `toml:"cache,omitempty"`
-	ROASources  []view.ROASourceConfig    `toml:"roa_source,omitempty"`
-	BMPStations []station.Config          `toml:"bmp_station,omitempty"`
+	// KernelTable is the Linux routing table that gets the selected routes. 254 is the main table, and 0 means none.
+	KernelTable uint32 `toml:"kernel_table,omitempty" config:"zero" reload:"restart"`
+	// MaxPaths limits the equal routes that share a prefix's traffic in `kernel_table`, up to 64.
+	MaxPaths uint16 `toml:"max_paths,omitempty" reload:"restart"`
+	// KeyTableMiB is the memory for the verifier's precomputed tables, in MiB. A small value costs only speed.
+	KeyTableMiB uint16 `toml:"key_table_mib,omitempty"`
+	// Transitions enables the log that a lab's audit reads. It grows without limit.
+	Transitions TransitionsConfig `toml:"transitions,omitempty" reload:"restart"`
+	// Caches names an RTR cache. List your own and both of the federation's. A router without `bgpsec` uses them for ROAs and ASPAs. Adding
+	// the first or removing the last needs a restart.
+	Caches []view.CacheConfig `toml:"cache,omitempty"`
+	// ROASources names a standard RTR server that is used only for ROAs and ASPAs, such as a validator of the global RPKI.
+	ROASources []view.ROASourceConfig `toml:"roa_source,omitempty"`
+	// BMPStations names a monitoring station (RFC 7854). A router has at most 8.
+	BMPStations []station.Config `toml:"bmp_station,omitempty"`
+	// PrefixLists is a named list of prefixes. It is the union of at most 4,000,000 entries.
 	PrefixLists []policy.PrefixListConfig `toml:"prefix_list,omitempty" config:"included"`
-	Policies    []policy.Config           `toml:"policy,omitempty" config:"included"`
-	PeerGroups  []PeerConfig              `toml:"peer_group,omitempty" config:"included"`
-	Peers       []PeerConfig              `toml:"peer,omitempty" config:"included"`
-	// Include names files with more of the four kinds of table above.
+	// Policies is a named list of rules.
+	Policies []policy.Config `toml:"policy,omitempty" config:"included"`
+	// PeerGroups holds shared settings. It has a `name`, and any setting of `[[peer]]` but `address` and `group`.
+	PeerGroups []PeerConfig `toml:"peer_group,omitempty" config:"included"`
+	// Peers is a BGP neighbour.
+	Peers []PeerConfig `toml:"peer,omitempty" config:"included"`
+	// Include names files with more `[[peer]]`, `[[peer_group]]`, `[[prefix_list]]` and `[[policy]]` tables. A file name may have the
+	// wildcards `*`, `?` and `[...]`. The limits are 20,000 files and 64 MiB in all.
 	Include []config.Path `toml:"include,omitempty"`
 
 	warnings []string
@@ -90,8 +117,10 @@ type Config struct {
 
 // TransitionsConfig enables the transition log that the audit reads.
 type TransitionsConfig struct {
-	File        config.Path `toml:"file,omitempty"`
-	SampleOneIn uint32      `toml:"sample_one_in,omitempty"`
+	// File receives the log.
+	File config.Path `toml:"file,omitempty"`
+	// SampleOneIn records the signatures of one prefix in this many.
+	SampleOneIn uint32 `toml:"sample_one_in,omitempty"`
 }
 
 // LoadConfig reads and validates a configuration file and those that it includes.
@@ -114,6 +143,7 @@ func LoadConfig(path string) (*Config, error) {
 func (c *Config) Validate() error {
 	c.PreferSigned = cmp.Or(c.PreferSigned, PreferSignedBeforePathLength)
 	c.Transitions.SampleOneIn = max(c.Transitions.SampleOneIn, 1)
+	c.MaxPaths = max(c.MaxPaths, 1)
 	switch {
 	case c.ASN == 0:
 		return errors.New("asn is required and must not be 0")

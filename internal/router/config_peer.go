@@ -29,30 +29,42 @@ var policyRoles = map[string]policy.Role{
 
 // SessionConfig holds the peer settings that cannot change without a new session.
 type SessionConfig struct {
-	// Name defaults to Address.
-	Name    string `toml:"name,omitempty"`
+	// Name identifies the peer in commands and metrics. Default: `address`.
+	Name string `toml:"name,omitempty"`
+	// Address is `host:port`, or `[fe80::1%eth0]:179` on a link-local address. Port 0 marks a passive peer that does not listen.
 	Address string `toml:"address"`
-	ASN     uint32 `toml:"asn"`
-	// LocalAddress is the source of outbound connections and the required destination of inbound ones.
+	// ASN is the peer's AS number. The router's own makes the session iBGP.
+	ASN uint32 `toml:"asn"`
+	// LocalAddress is the source of outbound connections and the required destination of inbound ones. Set it for iBGP between loopback
+	// addresses. Default: the host of `listen`, or the kernel's choice.
 	LocalAddress netip.Addr `toml:"local_address,omitempty"`
-	// RouterID tells apart peers with the same host and ASN.
-	RouterID    netip.Addr `toml:"router_id,omitempty"`
-	Role        string     `toml:"role,omitempty"`
-	Passive     bool       `toml:"passive,omitempty"`
-	MD5Password string     `toml:"md5_password,omitempty"`
-	// RouteServer marks a transparent route server (RFC 7947).
+	// RouterID is required of the peer's OPEN. It tells apart peers with the same host and AS number.
+	RouterID netip.Addr `toml:"router_id,omitempty"`
+	// Role is what the peer is to this router: `customer`, `peer` or `provider`. Omit it for iBGP. For a route server's client it defaults to
+	// `peer`.
+	Role string `toml:"role,omitempty"`
+	// Passive makes the router wait for the peer's connection, except after its own restart.
+	Passive bool `toml:"passive,omitempty"`
+	// MD5Password is the TCP-MD5 key (RFC 2385), of at most 80 bytes. Peers at one IP address, even on different links, need the same one.
+	// The sysctl `net.core.optmem_max` limits the addresses with a key, to 963 at 128 KiB.
+	MD5Password string `toml:"md5_password,omitempty"`
+	// RouteServer marks a transparent route server (RFC 7947), whose paths need not start with its AS number.
 	RouteServer bool `toml:"route_server,omitempty"`
 	// RouteServerClient makes the router the peer's route server.
 	RouteServerClient bool `toml:"route_server_client,omitempty"`
-	// SkipRoleCheck turns off RFC 9234, for a peer whose view of the relationship differs from Role.
+	// SkipRoleCheck turns off RFC 9234, for a peer whose view of the relationship differs from `role`.
 	SkipRoleCheck bool `toml:"skip_role_check,omitempty"`
-	// GTSMHops enables GTSM (RFC 5082) for a peer at most this many hops away.
+	// GTSMHops drops packets from more than this many hops away (RFC 5082). 1 is a directly connected peer. Peers at one IP address need the
+	// same value.
 	GTSMHops uint8 `toml:"gtsm_hops,omitempty"`
-	// BFD enables single-hop BFD (RFC 5881).
-	BFD           bool            `toml:"bfd,omitempty"`
-	BFDInterval   config.Duration `toml:"bfd_interval,omitempty"`
-	BFDMultiplier uint8           `toml:"bfd_multiplier,omitempty"`
-	// Multihop lets an eBGP peer on a shared link give next hops that are not on that link.
+	// BFD enables single-hop BFD (RFC 5881). It excludes `multihop`.
+	BFD bool `toml:"bfd,omitempty"`
+	// BFDInterval is the interval of BFD packets, 10 ms to 1 minute. The slower side's value applies.
+	BFDInterval config.Duration `toml:"bfd_interval,omitempty"`
+	// BFDMultiplier is the number of missed BFD packets that ends the session.
+	BFDMultiplier uint8 `toml:"bfd_multiplier,omitempty"`
+	// Multihop treats a peer on a shared link like a distant one: its next hops may be elsewhere, and the link's failure does not end the
+	// session.
 	Multihop bool `toml:"multihop,omitempty"`
 	// isFamilyDisabled is derived from PeerConfig.Families.
 	isFamilyDisabled [bgp.FamilyCount]bool
@@ -62,36 +74,48 @@ type SessionConfig struct {
 
 // PeerConfig is one [[peer]] or [[peer_group]] table.
 type PeerConfig struct {
-	SessionConfig
-	// Group names the [[peer_group]] that gives the settings which the peer omits.
+	SessionConfig `reload:"session"`
+	// Group names the `[[peer_group]]` that gives the settings which the peer omits.
 	Group string `toml:"group,omitempty"`
-	// NextHopIPv4 and NextHopIPv6 default to the session's local address.
+	// NextHopIPv4 is the next hop of the IPv4 routes sent to the peer. On an IPv6 session it defaults to an address of the session's
+	// interface (another while that one is unassigned), or else to `router_id`. Default: the session's local address.
 	NextHopIPv4 netip.Addr `toml:"next_hop_ipv4,omitempty"`
+	// NextHopIPv6 is the same for IPv6 routes. Default: the session's local address.
 	NextHopIPv6 netip.Addr `toml:"next_hop_ipv6,omitempty"`
-	// AcceptInvalidASPA uses the routes whose paths an ASPA contradicts.
+	// AcceptInvalidASPA leaves the routes whose paths an ASPA contradicts to the import policies.
 	AcceptInvalidASPA bool `toml:"accept_invalid_aspa,omitempty"`
-	// RequireBGPsec rejects the peer's unsigned routes.
+	// RequireBGPsec refuses a session without BGPsec (RFC 8205 section 7.1), and rejects the peer's unsigned routes.
 	RequireBGPsec bool `toml:"require_bgpsec,omitempty"`
-	// Relay, unless false, lets the router and the peer reach their caches through each other.
-	Relay *bool `toml:"relay,omitempty"`
-	// MaxPrefixes closes the session when the peer has sent more prefixes. Zero means no limit.
+	// Relay lets the router and the peer reach their caches through each other. Default: `true`.
+	Relay *bool `toml:"relay,omitempty" reload:"session"`
+	// MaxPrefixes closes the session above this count, also when a reload lowers it. The peer is then refused for 60 times `connect_retry`,
+	// or until a reload or `peer enable`. Routes with a CLUSTER_LIST loop do not count.
 	MaxPrefixes uint32 `toml:"max_prefixes,omitempty"`
-	// Families lists the address families to offer. The default is both.
-	Families             []string `toml:"families,omitempty"`
-	RouteReflectorClient bool     `toml:"route_reflector_client,omitempty"`
-	// AcceptBlackhole applies the BLACKHOLE community (RFC 7999) within the import filter's address space.
-	AcceptBlackhole  bool `toml:"accept_blackhole,omitempty"`
+	// Families lists the address families to offer. Default: `["ipv4", "ipv6"]`.
+	Families []string `toml:"families,omitempty" reload:"session"`
+	// RouteReflectorClient reflects iBGP routes to and from this peer (RFC 4456).
+	RouteReflectorClient bool `toml:"route_reflector_client,omitempty"`
+	// AcceptBlackhole applies the BLACKHOLE community (RFC 7999). An eBGP peer needs `import_allow` or `import_prefix_list` for it.
+	AcceptBlackhole bool `toml:"accept_blackhole,omitempty"`
+	// DefaultOriginate sends the peer an unsigned default route in each of its families.
 	DefaultOriginate bool `toml:"default_originate,omitempty"`
-	// An empty ImportAllow or ExportAllow permits nothing, and a nil one everything.
+	// ImportAllow lists the permitted prefixes, each as `PREFIX [ge LENGTH] [le LENGTH]`. `[]` permits nothing. Default: all, unless there is
+	// an `import_prefix_list`.
 	ImportAllow []string `toml:"import_allow,omitzero"`
-	ImportDeny  []string `toml:"import_deny,omitempty"`
+	// ImportDeny lists prefixes that are rejected even if they are permitted.
+	ImportDeny []string `toml:"import_deny,omitempty"`
+	// ExportAllow is `import_allow` for the routes sent to the peer. Default: all, unless there is an `export_prefix_list`.
 	ExportAllow []string `toml:"export_allow,omitzero"`
-	ExportDeny  []string `toml:"export_deny,omitempty"`
-	// ImportPrefixList and ExportPrefixList name a [[prefix_list]] that extends the allow list.
-	ImportPrefixList string   `toml:"import_prefix_list,omitempty"`
-	ExportPrefixList string   `toml:"export_prefix_list,omitempty"`
-	ImportPolicies   []string `toml:"import_policies,omitempty"`
-	ExportPolicies   []string `toml:"export_policies,omitempty"`
+	// ExportDeny is `import_deny` for the routes sent to the peer.
+	ExportDeny []string `toml:"export_deny,omitempty"`
+	// ImportPrefixList names a `[[prefix_list]]` that is permitted in addition to `import_allow`.
+	ImportPrefixList string `toml:"import_prefix_list,omitempty"`
+	// ExportPrefixList is the same for `export_allow`.
+	ExportPrefixList string `toml:"export_prefix_list,omitempty"`
+	// ImportPolicies names the policies for received routes, with at most 64 rules in all.
+	ImportPolicies []string `toml:"import_policies,omitempty"`
+	// ExportPolicies is the same for sent routes.
+	ExportPolicies []string `toml:"export_policies,omitempty"`
 
 	compiledPolicy *policy.Peer
 }

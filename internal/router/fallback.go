@@ -100,7 +100,7 @@ func (r *router) advanceFallbacks(isStale bool) time.Duration {
 			activeCount++
 		}
 	}
-	r.daemon.Alarms.Set(activeCount > 0, "unsigned_fallback", daemon.SeverityWarning,
+	r.daemon.Alarms.Set(activeCount > 0, alarmUnsignedFallback, daemon.SeverityWarning,
 		fmt.Sprintf(`the routes of %d peers are carried without signatures until a new view arrives; "view show" lists the peers`, activeCount))
 	return delay
 }

@@ -19,7 +19,7 @@ func (r *router) saveKeyStore(ctx context.Context, requests <-chan struct{}) {
 		case <-requests:
 		}
 		err := writer.RunWrite(signer.StoreFileName, r.signing.signer.SaveChanges)
-		r.daemon.Alarms.Set(err != nil, "key_store_failed", daemon.SeverityWarning,
+		r.daemon.Alarms.Set(err != nil, alarmKeyStoreFailed, daemon.SeverityWarning,
 			fmt.Sprint("signing keys can be neither stored nor erased: ", err))
 	}
 }

@@ -13,6 +13,8 @@ import (
 
 // This file keeps a copy of originate_file in the data directory, for a start at which the file is blank.
 
+// alarmOriginateFileBlank (warning) means that `originate_file` was blank at the start. Its last loaded prefixes stay advertised, unless
+// the data directory is lost too. Action: Restore the file and reload.
 const alarmOriginateFileBlank = "originate_file_blank"
 
 func (r *router) getOriginateCopyPath() string {

@@ -26,7 +26,7 @@ func (r *router) startRecording() error {
 		return nil
 	}
 	err := r.recorder.Open(r.config.Transitions.File.String(), r.config.Transitions.SampleOneIn, r.logger, func(err error) {
-		r.daemon.Alarms.Raise("transition_log_failed", daemon.SeverityWarning, "recording has stopped: "+err.Error())
+		r.daemon.Alarms.Raise(alarmTransitionLogFailed, daemon.SeverityWarning, "recording has stopped: "+err.Error())
 	})
 	if err != nil {
 		return err

@@ -117,9 +117,9 @@ func (l *link) waitUntilAdvertising() bool {
 // applyRelayStatus follows each change of the view client's RelayStatus.
 func (r *router) applyRelayStatus() {
 	status := r.viewClient.GetRelayStatus()
-	r.daemon.Alarms.Set(status.IsInUse, "caches_unreachable", daemon.SeverityWarning,
+	r.daemon.Alarms.Set(status.IsInUse, alarmCachesUnreachable, daemon.SeverityWarning,
 		`no cache keeps the view current directly, so the router reaches its caches through its BGP peers; "view show" names them`)
-	r.daemon.Alarms.Set(status.LacksFederationCache && r.config.BGPsec, "federation_cache_missing", daemon.SeverityWarning,
+	r.daemon.Alarms.Set(status.LacksFederationCache && r.config.BGPsec, alarmFederationCacheMissing, daemon.SeverityWarning,
 		"no [[cache]] of this router is the federation's, so no peer in another network can relay its view; add both federation caches")
 	notify.Send(r.signals.session)
 }

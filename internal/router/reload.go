@@ -68,30 +68,13 @@ func loadConfigFiles(path string) (*loadedConfig, error) {
 
 // findRestartSetting names a setting that differs in next and takes effect only at a start, or returns "".
 func (c *Config) findRestartSetting(next *Config) string {
-	for _, setting := range []struct {
-		name    string
-		changed bool
-	}{
-		{"name, data_directory, cycle, api_listen, metrics_listen, log_level or [tls]", c.Common != next.Common},
-		{"asn", c.ASN != next.ASN},
-		{"router_id", c.RouterID != next.RouterID},
-		{"listen", c.Listen != next.Listen},
-		{"bgpsec", c.BGPsec != next.BGPsec},
-		{"hold_time", *c.HoldTime != *next.HoldTime},
-		{"send_hold_time", c.SendHoldTime != next.SendHoldTime},
-		{"restart_time", c.RestartTime != next.RestartTime},
-		{"connect_retry", c.ConnectRetry != next.ConnectRetry},
-		{"kernel_table", c.KernelTable != next.KernelTable},
-		{"max_paths", max(c.MaxPaths, 1) != max(next.MaxPaths, 1)},
-		{"[transitions]", c.Transitions != next.Transitions},
-		{"whether there is a signing_key_file", (c.SigningKeyFile == "") != (next.SigningKeyFile == "")},
-		{"whether there is a [[cache]]", (len(c.Caches) == 0) != (len(next.Caches) == 0)},
-	} {
-		if setting.changed {
-			return setting.name
-		}
+	switch {
+	case (c.SigningKeyFile == "") != (next.SigningKeyFile == ""):
+		return "whether there is a signing_key_file"
+	case (len(c.Caches) == 0) != (len(next.Caches) == 0):
+		return "whether there is a [[cache]]"
 	}
-	return ""
+	return config.FindRestartSetting(c, next)
 }
 
 // reloadConfig applies the whole configuration file or none of it.

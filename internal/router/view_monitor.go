@@ -69,13 +69,13 @@ func (r *router) updateViewAlarms(isFresh bool, signing signingState) {
 	}
 	alarms := r.daemon.Alarms
 	origins := r.views.getSnapshot().origins
-	alarms.Set(!isFresh && r.expectsView(), "view_stale", daemon.SeverityCritical,
+	alarms.Set(!isFresh && r.expectsView(), alarmViewStale, daemon.SeverityCritical,
 		"no cache has provided a view younger than two cycles and than the router's start")
-	alarms.Set(origins.FailedSourceCount > 0, "roa_source_failed", daemon.SeverityWarning,
+	alarms.Set(origins.FailedSourceCount > 0, alarmROASourceFailed, daemon.SeverityWarning,
 		fmt.Sprintf(`%d ROA-only sources do not answer; their payloads are used until they expire; "view show" gives the errors`,
 			origins.FailedSourceCount))
-	alarms.Set(r.config.BGPsec && signing.Key == nil, "not_signing", daemon.SeverityCritical,
+	alarms.Set(r.config.BGPsec && signing.Key == nil, alarmNotSigning, daemon.SeverityCritical,
 		"no signing key of this router is in its view and far from expiry: routes are advertised unsigned")
-	alarms.Set(r.config.BGPsec && !signing.offersBGPsec, "bgpsec_disabled", daemon.SeverityCritical,
+	alarms.Set(r.config.BGPsec && !signing.offersBGPsec, alarmBGPsecDisabled, daemon.SeverityCritical,
 		"the view is missing or about to expire: sessions run without BGPsec")
 }

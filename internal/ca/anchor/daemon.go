@@ -28,10 +28,18 @@ import (
 )
 
 const (
-	alarmMemberExpiring     = "member_certificate_expiring"
-	alarmMembersUnreadable  = "members_unreadable"
+	// alarmMemberExpiring (warning) means that a member's certificate expires within 60 days, because its renewal has failed. Action: Have
+	// its CA started, or run `federation renew`.
+	alarmMemberExpiring = "member_certificate_expiring"
+	// alarmMembersUnreadable (warning) means that a file in `members_directory` is invalid. Other members are unaffected. Action: Repair or
+	// remove it.
+	alarmMembersUnreadable = "members_unreadable"
+	// alarmCertificateMissing (warning) means that a member's certificate has expired, or a recovery has lost its replacement. Action:
+	// Certify the member again.
 	alarmCertificateMissing = "member_certificate_missing"
-	alarmMembersNotSaved    = "members_not_saved"
+	// alarmMembersNotSaved (warning) means that `members_directory` cannot be written, so commands without a repository see an outdated
+	// state. Action: Free space, or repair the disk.
+	alarmMembersNotSaved = "members_not_saved"
 	// directoryPollInterval is how often the trust anchor looks for requests that commands have queued.
 	directoryPollInterval = 200 * time.Millisecond
 	// retryInterval is how often it repeats a failed commit, or the attempt to start the log.

@@ -26,6 +26,8 @@ import (
 )
 
 const (
+	// alarmOriginsRetained (warning) means that the trust anchor publishes the last ROAs of a revoked or expired member. Action: Once it has
+	// left for good, run `federation end-origins`.
 	alarmOriginsRetained    = "origins_retained"
 	releasedOriginsFileName = "retained-origins.json"
 	maxMirrorInterval       = 10 * time.Second

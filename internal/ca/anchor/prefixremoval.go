@@ -12,6 +12,8 @@ import (
 	"pathseal.example/pathseal/internal/rpki"
 )
 
+// alarmPrefixRemovalPending (warning) means that a certificate with fewer prefixes waits for its member's CA to withdraw their ROAs.
+// Action: Have that CA started.
 const alarmPrefixRemovalPending = "prefix_removal_pending"
 
 // removalGate delays a member certificate that lacks addresses of the published one. A ROA is invalid as a

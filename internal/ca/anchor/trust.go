@@ -26,6 +26,8 @@ import (
 )
 
 const (
+	// alarmTrustNotPublished (warning) means that the repository lacks a member's revoked TLS authority, or the CRL in the authority
+	// directory's `ca.pem`. Action: Fix the cause in the text.
 	alarmTrustNotPublished = "tls_revocations_not_published"
 	// trustHeadStart is the longest that a member's revocation waits for the TLS revocation to go first.
 	trustHeadStart = time.Second

@@ -9,9 +9,13 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// Alarm codes. docs/hosted-cas.md explains each.
+// Alarm codes.
 const (
+	// alarmMemberFailed (critical) means that a hosted CA cannot start. The process retries every 10 seconds. Action: Restore the file that
+	// the text names.
 	alarmMemberFailed = "hosted_ca_failed"
+	// alarmPeerOutdated (warning) means that another hosting process has not confirmed for a cycle that it has every member's keys. Action:
+	// Start it, or repair the connection.
 	alarmPeerOutdated = "hosted_peer_outdated"
 )
 

@@ -15,6 +15,8 @@ import (
 	"pathseal.example/pathseal/internal/rpki/aspa"
 )
 
+// alarmASPAsNotCovered (warning) means that the member's certificate lacks the AS number of an ASPA. Action: Run `aspa withdraw --customer
+// ASN`.
 const alarmASPAsNotCovered = "aspas_not_covered"
 
 // updateASPAAlarm requires the mutex.

@@ -26,9 +26,14 @@ import (
 )
 
 const (
-	alarmConfigDiffers  = "config_differs"
+	// alarmConfigDiffers (warning) means that the file differs from the member's state, which stays in force. Action: Correct the file and
+	// reload, or run `ca apply-config`.
+	alarmConfigDiffers = "config_differs"
+	// alarmConfigNotSaved (critical) means that the applied version of the configuration cannot be written. Action: Free space, or repair the
+	// disk.
 	alarmConfigNotSaved = "config_not_saved"
-	alarmLogNotSaved    = "log_not_saved"
+	// alarmLogNotSaved (warning) means that the copy of the member's log cannot be written. Action: Free space, or repair the disk.
+	alarmLogNotSaved = "log_not_saved"
 
 	// reloadCommitTimeout is how long a reload waits for the repository. It also succeeds without it.
 	reloadCommitTimeout = 3 * time.Second

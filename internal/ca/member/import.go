@@ -20,6 +20,8 @@ import (
 	"pathseal.example/pathseal/internal/node/daemon"
 )
 
+// alarmHistoryNotImported (warning) means that the event log of an earlier release is not in the ledger yet. The CA retries. Action: Fix
+// the cause in the text.
 const alarmHistoryNotImported = "history_not_imported"
 
 // importHistory appends the event log of an earlier release to the ledger.

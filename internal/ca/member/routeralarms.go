@@ -11,25 +11,51 @@ import (
 	"pathseal.example/pathseal/internal/node/daemon"
 )
 
-// Codes of the alarms about routers. docs/ca.md explains each.
+// Codes of the alarms about routers.
 const (
-	alarmKeyNotIssued          = "key_not_issued"
-	alarmRouterStateNotSaved   = "router_state_not_saved"
-	alarmEventLogFailed        = "event_log_failed"
-	alarmKeyOverdue            = "key_overdue"
-	alarmGateHeld              = "gate_held"
-	alarmGateOverridden        = "gate_overridden"
-	alarmRouterUnreachable     = "router_unreachable"
-	alarmRouterConnectedTwice  = "router_connected_twice"
-	alarmRouterQuarantined     = "router_quarantined"
+	// alarmKeyNotIssued (critical) means that a router certificate could not be created. Action: Fix the cause in the text.
+	alarmKeyNotIssued = "key_not_issued"
+	// alarmRouterStateNotSaved (critical) means that the routers' state cannot be written. Action: Free space, or repair the disk.
+	alarmRouterStateNotSaved = "router_state_not_saved"
+	// alarmEventLogFailed (warning) means that `event_log_file` cannot be written. Action: Free space, or repair the disk.
+	alarmEventLogFailed = "event_log_failed"
+	// alarmKeyOverdue (warning) means that a router key is older than `key_lifetime`. Action: Run `rollover status`. Resume a frozen
+	// schedule.
+	alarmKeyOverdue = "key_overdue"
+	// alarmGateHeld (warning) means that a rollover has been in one phase for three cycles. Action: Run `rollover status`, which names the
+	// routers that hold it.
+	alarmGateHeld = "gate_held"
+	// alarmGateOverridden (critical) means that a gate was opened in spite of blocking routers in the last 24 hours. Action: Check those
+	// routers for lost routes.
+	alarmGateOverridden = "gate_overridden"
+	// alarmRouterUnreachable (warning) means that a router does not answer the CA. Action: Run `rollover status`, which shows the error.
+	alarmRouterUnreachable = "router_unreachable"
+	// alarmRouterConnectedTwice (critical) means that two processes dial with one router's credentials. The text has the address of the
+	// refused one, which may be yours. Action: If either is not yours, revoke the credentials and start an emergency.
+	alarmRouterConnectedTwice = "router_connected_twice"
+	// alarmRouterQuarantined (warning) means that a router gets no key. Action: Once it is trusted again, run `rollover start`.
+	alarmRouterQuarantined = "router_quarantined"
+	// alarmRevocationUnpublished (critical) means that the repository has not acknowledged a revocation or an emergency for 3 seconds.
+	// Action: Run `key revoke`, which needs no leader, and `repo status`.
 	alarmRevocationUnpublished = "revocation_unpublished"
-	alarmRouterLosingKeys      = "router_losing_keys"
-	alarmReplacementSuspended  = "key_replacement_suspended"
-	alarmCommandMissing        = "router_command_missing"
-	alarmOperatorNeeded        = "operator_action_needed"
-	alarmCommandFailed         = "router_command_failed"
-	alarmNoRTRSession          = "router_without_rtr_session"
-	alarmRevokedKeyInUse       = "revoked_key_in_use"
+	// alarmRouterLosingKeys (warning) means that a router has repeatedly reported the loss of its key. Action: Check its data directory.
+	alarmRouterLosingKeys = "router_losing_keys"
+	// alarmReplacementSuspended (critical) means that a router has lost five replacement keys, and gets no more. Action: Repair it, and run
+	// `rollover start`.
+	alarmReplacementSuspended = "key_replacement_suspended"
+	// alarmCommandMissing (warning) means that an external router's command does not exist or is not executable. Action: Restore the file.
+	alarmCommandMissing = "router_command_missing"
+	// alarmOperatorNeeded (warning) means that an external router's rollover waits for its operator. Action: Take the step in the text.
+	alarmOperatorNeeded = "operator_action_needed"
+	// alarmCommandFailed (warning) means that an external router's command has failed. The CA repeats it. Action: Run `rollover status`,
+	// which shows the error.
+	alarmCommandFailed = "router_command_failed"
+	// alarmNoRTRSession (critical) means that an external router has no RTR session, so it learns no new keys. Action: Restart its RTR
+	// session.
+	alarmNoRTRSession = "router_without_rtr_session"
+	// alarmRevokedKeyInUse (critical) means that a router could not be told of its key's revocation. Action: Stop its signing, or restore its
+	// connection to the CA.
+	alarmRevokedKeyInUse = "revoked_key_in_use"
 )
 
 // revocationAlarmDelay keeps the normal duration of a publication from raising alarmRevocationUnpublished.

@@ -21,12 +21,20 @@ import (
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
-// Alarm codes. docs/ca.md explains each.
+// Alarm codes.
 const (
+	// AlarmPublicationFailed (warning) means that the repository refuses or misses a publication. The CA retries. Action: Fix the cause in
+	// the text.
 	AlarmPublicationFailed = "publication_failed"
-	alarmROAsNotPublished  = "roas_not_published"
-	alarmROAsNotCovered    = "roas_not_covered"
-	alarmRecordNotWritten  = "record_not_written"
+	// alarmROAsNotPublished (warning) means that the ROAs exceed a quota or could not be written. The earlier ones stay published. Action:
+	// Fix the cause in the text.
+	alarmROAsNotPublished = "roas_not_published"
+	// alarmROAsNotCovered (warning) means that the published certificate lacks some ROA prefixes. The other ROAs are published. Action:
+	// Remove those ROAs, or have the prefixes certified.
+	alarmROAsNotCovered = "roas_not_covered"
+	// alarmRecordNotWritten (warning) means that the CA's record in the repository could not be written. The CA retries. Action: Fix the
+	// cause in the text.
+	alarmRecordNotWritten = "record_not_written"
 )
 
 // Desired is the certificates, revocations and ASPAs that a publication point must hold. It is immutable.

@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	// alarmOriginsNotPublished (critical) means that the trust anchor cannot publish the last ROAs of a revoked or expired member. Action:
+	// Fix the cause in the text.
 	alarmOriginsNotPublished = "origins_not_published"
 	// The preparation of retained ROAs gets half a cycle, up to maxRetentionTimeout, and at least retentionTimeout.
 	// A new Desired ends it sooner.

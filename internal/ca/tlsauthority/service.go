@@ -20,9 +20,13 @@ import (
 )
 
 const (
+	// alarmOperatorExpiring (warning) means that the credentials of the named operators or viewers expire within 30 days. Action: Have them
+	// run a command, or revoke them.
 	alarmOperatorExpiring = "tls_operator_expiring"
-	alarmPreviousRoot     = "tls_previous_root_in_use"
-	maxNamedHolderCount   = 8
+	// alarmPreviousRoot (warning) means that the named holders have no credentials from the new TLS root. Action: Have them join again, issue
+	// new ones, or revoke them.
+	alarmPreviousRoot   = "tls_previous_root_in_use"
+	maxNamedHolderCount = 8
 )
 
 // Log is the inventory in the log of the CA's network.

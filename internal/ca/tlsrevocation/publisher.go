@@ -20,6 +20,8 @@ import (
 )
 
 const (
+	// alarmPending (warning) means that the repository lacks a `tls revoke` of the authority directory, or the CA cannot write
+	// `tls-published.pem` there. Action: Fix the cause in the text.
 	alarmPending = "tls_revocation_pending"
 	// pollInterval bounds the delay until a change of the authority file is noticed, or a pending revocation is sent again.
 	pollInterval = 500 * time.Millisecond

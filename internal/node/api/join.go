@@ -80,7 +80,9 @@ type JoinResponse struct {
 
 // JoinCache is a [[cache]] table that a CA gives to the routers that join it.
 type JoinCache struct {
-	Address  string `json:"address" toml:"address"`
+	// Address is the cache's `listen`, as routers reach it.
+	Address string `json:"address" toml:"address"`
+	// Identity is the cache's TLS identity.
 	Identity string `json:"identity,omitempty" toml:"identity,omitempty"`
 }
 

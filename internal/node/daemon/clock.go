@@ -6,6 +6,8 @@ import (
 )
 
 const (
+	// alarmClockWrong (warning) means that the node's clock is over 5 minutes from the median of the replicas' clocks. A router learns that
+	// time from its CA. Action: Correct the clock.
 	alarmClockWrong = "clock_wrong"
 	// maxClockError exceeds the duration of a request whose response has a time.
 	maxClockError = 5 * time.Minute

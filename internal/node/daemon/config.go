@@ -22,17 +22,20 @@ const minCycle = 10 * time.Millisecond
 // Common holds the top-level settings of every role. A role embeds it without
 // a TOML tag and calls Validate from its own Validate method.
 type Common struct {
-	// Name labels the logs. The default is the name in the TLS certificate.
-	Name          string          `toml:"name,omitempty"`
-	DataDirectory config.Path     `toml:"data_directory"`
-	Cycle         config.Duration `toml:"cycle,omitempty"`
-	// APIListen is the host:port of the mutual TLS API. Empty disables it.
+	// Name labels the logs and metrics. Default: the name in the TLS certificate.
+	Name string `toml:"name,omitempty"`
+	// DataDirectory is created at the start, and locked against a second process.
+	DataDirectory config.Path `toml:"data_directory"`
+	// Cycle is the interval of the caches' scheduled reads, from which the other timers derive. Use one value throughout the federation.
+	Cycle config.Duration `toml:"cycle,omitempty"`
+	// APIListen is the `host:port` of the mutual TLS API, which commands use. A replica and a hosting process require it.
 	APIListen string `toml:"api_listen,omitempty"`
-	// MetricsListen is the host:port of plain HTTP /metrics and /readyz. Empty disables it.
+	// MetricsListen is the `host:port` of `/metrics` and `/readyz` over plain HTTP, without authentication.
 	MetricsListen string `toml:"metrics_listen,omitempty"`
-	// LogLevel is debug, info (the default), warn or error.
-	LogLevel string         `toml:"log_level,omitempty"`
-	TLS      identity.Files `toml:"tls,omitempty"`
+	// LogLevel is `debug`, `info`, `warn` or `error`. Default: `"info"`.
+	LogLevel string `toml:"log_level,omitempty"`
+	// TLS names the files from `tls issue` or `join`. Only a router without `api_listen` and without TLS caches can omit it.
+	TLS identity.Files `toml:"tls,omitempty"`
 }
 
 // Validate checks the settings and applies the default cycle.

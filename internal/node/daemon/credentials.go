@@ -77,14 +77,14 @@ func (d *Daemon) checkCredentialExpiry() {
 	}
 	schedule := d.Credentials.GetSchedule()
 	revocation := d.Credentials.CheckOwnRevocation()
-	d.Alarms.Set(schedule.IsExpiring(), "tls_certificate_expiring", SeverityWarning,
+	d.Alarms.Set(schedule.IsExpiring(), alarmTLSCertificateExpiring, SeverityWarning,
 		"TLS certificate expires at "+schedule.ExpiresAt.UTC().Format(time.RFC3339)+d.describeRenewal())
 	reloadError, validityError := d.Credentials.GetReloadError(), d.Credentials.CheckValidity()
-	d.Alarms.Set(reloadError != nil, "tls_files_refused", SeverityWarning,
+	d.Alarms.Set(reloadError != nil, alarmTLSFilesRefused, SeverityWarning,
 		fmt.Sprintf("the previous TLS credentials stay in use until the next start: %v", reloadError))
-	d.Alarms.Set(validityError != nil, "tls_certificate_invalid", SeverityCritical, fmt.Sprintf("peers refuse this node: %v", validityError))
-	d.Alarms.Set(revocation != nil, "tls_credentials_revoked", SeverityCritical,
+	d.Alarms.Set(validityError != nil, alarmTLSCertificateInvalid, SeverityCritical, fmt.Sprintf("peers refuse this node: %v", validityError))
+	d.Alarms.Set(revocation != nil, alarmTLSCredentialsRevoked, SeverityCritical,
 		fmt.Sprintf("this node needs new TLS credentials: %v", revocation))
-	d.Alarms.Set(revocation == nil && d.Credentials.IsRootReplaced(), "tls_root_replaced", SeverityWarning,
+	d.Alarms.Set(revocation == nil && d.Credentials.IsRootReplaced(), alarmTLSRootReplaced, SeverityWarning,
 		"the federation is replacing its TLS root: issue this node's credentials again under the new one")
 }

@@ -19,6 +19,8 @@ import (
 )
 
 const (
+	// alarmReloadRefused (warning) means that the daemon refused its file at the last SIGHUP, and runs with the previous configuration.
+	// Action: Correct the file and reload.
 	alarmReloadRefused = "reload_refused"
 	// reloadResultFileName holds, in the data directory, the reloadResult of the last SIGHUP.
 	reloadResultFileName = "reload-result.json"

@@ -2,7 +2,8 @@ package daemon
 
 import "fmt"
 
-// AlarmReplicaListOutdated is raised by a cache or CA whose configuration lacks some of the repository's replicas.
+// AlarmReplicaListOutdated (warning) means that the `repository` of a cache or CA lacks some of the replicas. Action: List them all, and
+// restart the daemon.
 const AlarmReplicaListOutdated = "replica_list_outdated"
 
 // CheckReplicaList compares the length of the repository setting with replicaCount, which is 0 if the repository has not stated it.

@@ -12,11 +12,11 @@ import (
 
 // Files is the [tls] table of a configuration.
 type Files struct {
-	// CAFile holds the federation root certificate and, optionally, CRLs.
+	// CAFile holds the federation's root certificate and, optionally, CRLs.
 	CAFile config.Path `toml:"ca_file,omitempty" json:"ca_file"`
-	// CertFile holds the leaf, followed by the member's authority if there is one.
+	// CertFile holds the node's certificate, followed by its member's authority if there is one.
 	CertFile config.Path `toml:"cert_file,omitempty" json:"cert_file"`
-	// KeyFile holds the leaf's private key.
+	// KeyFile holds the node's private key.
 	KeyFile config.Path `toml:"key_file,omitempty" json:"key_file"`
 }
 

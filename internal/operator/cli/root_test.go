@@ -70,17 +70,6 @@ func TestConfigCheckDetectsRoleAndErrors(t *testing.T) {
 	}
 }
 
-func TestManualListsEveryCommand(t *testing.T) {
-	page := readManualPage(t, "cli.md")
-	for _, group := range newRootCommand().Commands() {
-		for _, command := range group.Commands() {
-			if name := group.Name() + " " + command.Name(); group.GroupID != "Evaluation" && !strings.Contains(page, "`"+name) {
-				t.Errorf("docs/cli.md lacks %q", name)
-			}
-		}
-	}
-}
-
 func TestExternalEnrolmentNamesAnExistingCommand(t *testing.T) {
 	source, err := os.ReadFile("ca_router.go")
 	matches := regexp.MustCompile(`'pathseal ([a-z-]+) ([a-z-]+)`).FindAllStringSubmatch(string(source), -1)

@@ -150,10 +150,10 @@ func convertEmergency(emergency ledger.Emergency, oldKey ledger.Key) api.Rollove
 // listAlarms returns the federation's alarms about keys, for an operator who reads no replica's health.
 func (r LedgerReport) listAlarms(reports []Report) (alarms []daemon.Alarm) {
 	if r.Error != "" && !r.NotListed {
-		return []daemon.Alarm{{Code: "ledger_unavailable", Severity: daemon.SeverityWarning, Text: r.Error}}
+		return []daemon.Alarm{{Code: alarmLedgerUnavailable, Severity: daemon.SeverityWarning, Text: r.Error}}
 	}
 	if order := r.Order; order != nil && order.RemainingKeyCount > 0 {
-		alarms = append(alarms, daemon.Alarm{Code: "ledger_order", Severity: daemon.SeverityCritical, Text: fmt.Sprintf(
+		alarms = append(alarms, daemon.Alarm{Code: alarmLedgerOrder, Severity: daemon.SeverityCritical, Text: fmt.Sprintf(
 			"a federation-wide emergency has %d keys left until %s, and %d members must act by hand; see 'pathseal rollover status --all'",
 			order.RemainingKeyCount, order.Deadline.Format(time.RFC3339), len(order.ListManualMembers()))})
 	}
@@ -182,7 +182,7 @@ func (r LedgerReport) listAlarms(reports []Report) (alarms []daemon.Alarm) {
 	addAlarm("ledger_emergency", daemon.SeverityWarning, "emergencies in progress, which must finish within an hour",
 		func(key KeyStatus) bool { return key.Current != nil })
 	// Only its CA learns that such a router has since stopped, and raises revoked_key_in_use until then.
-	addAlarm("ledger_signer_not_stopped", daemon.SeverityWarning, "routers that were not told to stop signing, and have had no key since",
+	addAlarm(alarmLedgerSignerNotStopped, daemon.SeverityWarning, "routers that were not told to stop signing, and have had no key since",
 		func(key KeyStatus) bool {
 			return !key.RevokedSigningSKI.IsZero() && !slices.ContainsFunc(reports, func(report Report) bool {
 				return report.Ready && report.Role == identity.RoleCA && report.ASN == key.Member

@@ -107,11 +107,11 @@ func (r Report) listAlarms(ledgerReport LedgerReport) []daemon.Alarm {
 	case r.IsLedgerOnly && ledgerReport.Error == "":
 		return nil
 	case r.IsLedgerOnly:
-		return []daemon.Alarm{{Code: "unreachable", Severity: daemon.SeverityCritical, Text: "the replica does not serve the ledger"}}
+		return []daemon.Alarm{{Code: alarmUnreachable, Severity: daemon.SeverityCritical, Text: "the replica does not serve the ledger"}}
 	case r.Error != "":
-		return []daemon.Alarm{{Code: "unreachable", Severity: daemon.SeverityCritical, Text: r.Error}}
+		return []daemon.Alarm{{Code: alarmUnreachable, Severity: daemon.SeverityCritical, Text: r.Error}}
 	case !r.Ready:
-		return append([]daemon.Alarm{{Code: "not_ready", Severity: daemon.SeverityCritical, Text: "the daemon is not ready"}}, r.Alarms...)
+		return append([]daemon.Alarm{{Code: alarmNotReady, Severity: daemon.SeverityCritical, Text: "the daemon is not ready"}}, r.Alarms...)
 	}
 	return r.Alarms
 }

@@ -12,15 +12,19 @@ import (
 
 // PrefixListConfig is one [[prefix_list]] table.
 type PrefixListConfig struct {
+	// Name is how peers and rules refer to the list.
 	Name string `toml:"name"`
-	// Prefixes holds entries of the form "PREFIX [ge LENGTH] [le LENGTH]".
-	Prefixes []string      `toml:"prefixes,omitzero"`
-	Files    []config.Path `toml:"files,omitempty" config:"nonempty"`
+	// Prefixes holds entries of the form `PREFIX [ge LENGTH] [le LENGTH]`. Default: required without `files`.
+	Prefixes []string `toml:"prefixes,omitzero"`
+	// Files names files with more entries: one per line, or the output of `bgpq4`, in JSON if the name ends with `.json`.
+	Files []config.Path `toml:"files,omitempty" config:"nonempty"`
 }
 
 // Config is one [[policy]] table.
 type Config struct {
-	Name  string       `toml:"name"`
+	// Name is how peers refer to the policy.
+	Name string `toml:"name"`
+	// Rules applies if all of its conditions hold for the route as it was before the first rule.
 	Rules []RuleConfig `toml:"rule,omitempty"`
 }
 

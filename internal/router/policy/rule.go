@@ -29,26 +29,41 @@ const (
 // RuleConfig is one [[policy.rule]] table. A rule applies if all of its conditions hold for the
 // route as it was before the first rule.
 type RuleConfig struct {
+	// Name is shown by `peer rejected`.
 	Name string `toml:"name,omitempty"`
 
+	// PrefixList is a condition: the named list matches the prefix.
 	PrefixList string `toml:"prefix_list,omitempty"`
-	// ASPath is a regular expression over the path's decimal ASNs, separated by spaces.
+	// ASPath is a condition: this RE2 expression matches the path, written as decimal AS numbers with spaces between. `_` is a space or
+	// either end, as in `"_64510$"`.
 	ASPath string `toml:"as_path,omitempty"`
-	// ASPathContains and Communities hold if any element matches.
-	ASPathContains  []string `toml:"as_path_contains,omitempty" config:"nonempty"`
-	MinASPathLength uint16   `toml:"min_as_path_length,omitempty"`
-	Communities     []string `toml:"communities,omitempty" config:"nonempty"`
-	OriginState     string   `toml:"origin_state,omitempty"`
-	PathState       string   `toml:"path_state,omitempty"`
-	ASPAState       string   `toml:"aspa_state,omitempty"`
+	// ASPathContains is a condition: the path has one of these AS numbers, such as `["3356", "64512-65534"]`.
+	ASPathContains []string `toml:"as_path_contains,omitempty" config:"nonempty"`
+	// MinASPathLength is a condition: the path is at least this long.
+	MinASPathLength uint16 `toml:"min_as_path_length,omitempty"`
+	// Communities is a condition: the route has one of these standard (`A:B`) or large (`A:B:C`) communities. A field may be `*` or
+	// `FIRST-LAST`. `no-export`, `no-advertise`, `graceful-shutdown` and `blackhole` are names.
+	Communities []string `toml:"communities,omitempty" config:"nonempty"`
+	// OriginState is a condition: `valid`, `not-found` or `invalid`. An import sees invalid origins only with `accept_invalid_origins`.
+	OriginState string `toml:"origin_state,omitempty"`
+	// PathState is a condition: `valid` (which includes stale and retired), `unsigned` or, on export, `local`.
+	PathState string `toml:"path_state,omitempty"`
+	// ASPAState is a condition on import: `valid`, `unknown` or `invalid`. An eBGP import sees invalid paths only with `accept_invalid_aspa`.
+	ASPAState string `toml:"aspa_state,omitempty"`
 
-	SetLocalPref      *uint32  `toml:"set_local_pref,omitempty"`
-	SetMED            *uint32  `toml:"set_med,omitempty"`
-	SetNextHop        string   `toml:"set_next_hop,omitempty"`
-	PrependCount      uint8    `toml:"prepend_count,omitempty" config:"zero"`
+	// SetLocalPref sets the local preference.
+	SetLocalPref *uint32 `toml:"set_local_pref,omitempty"`
+	// SetMED sets the MED. Without it, none is sent over eBGP.
+	SetMED *uint32 `toml:"set_med,omitempty"`
+	// SetNextHop is an address, for the routes of its family. It can also be `discard` on import, and `self` or `unchanged` on export.
+	SetNextHop string `toml:"set_next_hop,omitempty"`
+	// PrependCount adds copies of the own AS number, on export to another AS. A signed route carries them in its pCount.
+	PrependCount uint8 `toml:"prepend_count,omitempty" config:"zero"`
+	// RemoveCommunities removes the communities that match.
 	RemoveCommunities []string `toml:"remove_communities,omitempty"`
-	AddCommunities    []string `toml:"add_communities,omitempty"`
-	// Action ends the evaluation. Without one, the next rule follows.
+	// AddCommunities adds communities, after the removal.
+	AddCommunities []string `toml:"add_communities,omitempty"`
+	// Action is `accept` or `reject`, and ends the evaluation. Without an action, the next rule follows. Default: none.
 	Action string `toml:"action,omitempty"`
 }
 

@@ -39,10 +39,15 @@ const (
 	routesPrePolicy, routesPostPolicy, routesBoth = "pre-policy", "post-policy", "both"
 )
 
+// alarmBMPStationUnreachable (warning) means that a BMP station gets no routes. The router reconnects within 30 seconds. Action: Start
+// the station, or remove it.
+const alarmBMPStationUnreachable = "bmp_station_unreachable"
+
 // Config is a [[bmp_station]] table.
 type Config struct {
+	// Address is the station's `host:port`, for plain TCP.
 	Address string `toml:"address"`
-	// Routes is pre-policy, which is the default, post-policy or both.
+	// Routes is `pre-policy`, `post-policy` (the usable routes after import) or `both`. Default: `"pre-policy"`.
 	Routes string `toml:"routes,omitempty"`
 }
 
@@ -149,7 +154,7 @@ func (m *Monitor) updateAlarm() {
 		}
 	}
 	slices.Sort(failures)
-	m.alarms.Set(len(failures) > 0, "bmp_station_unreachable", daemon.SeverityWarning, fmt.Sprint("BMP stations get no routes: ", failures))
+	m.alarms.Set(len(failures) > 0, alarmBMPStationUnreachable, daemon.SeverityWarning, fmt.Sprint("BMP stations get no routes: ", failures))
 }
 
 func (m *Monitor) setError(current *station, err error) {

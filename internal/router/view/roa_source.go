@@ -7,6 +7,7 @@ import (
 // ROASourceConfig is one [[roa_source]] table of a router's configuration: a standard RTR cache
 // of which only the ROA payloads are used.
 type ROASourceConfig struct {
+	// Address is the server's `host:port`, for plain TCP.
 	Address string `toml:"address"`
 }
 

@@ -26,10 +26,12 @@ const (
 
 // CacheConfig is one [[cache]] table of a router's configuration.
 type CacheConfig struct {
+	// Address is the cache's `host:port`.
 	Address string `toml:"address"`
-	// Transport is "tls" (the default) or "tcp", which is standard RTR.
+	// Transport is `tls` for a Pathseal cache, or `tcp` for standard RTR. Default: `"tls"`.
 	Transport string `toml:"transport,omitempty"`
-	// Identity, if set, is the URI of the only TLS identity that is accepted from the cache.
+	// Identity is the only TLS identity that is accepted from the cache, such as `pathseal://federation/cache/cache1`. The relay needs it
+	// until the cache has answered directly.
 	Identity string `toml:"identity,omitempty"`
 }
 
