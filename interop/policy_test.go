@@ -62,9 +62,27 @@ func (g *routeGroup) varyAttributes(random *rand.Rand) {
 	}
 }
 
-// compareTransitPolicy splits a table among three peers, and requires that each of the four peers
-// gets the same routes and attributes from both routers.
 func compareTransitPolicy(t testing.TB, seed uint64, routeCount int) (pathsealSeconds, birdSeconds float64) {
+	return compareRouters(t, seed, routeCount, func(router *host) {
+		router.writeFile("customer.txt", "ip prefix-list NN permit 0.0.0.0/2 le 24\nipv6 prefix-list NN permit 2400::/9 le 48\n")
+		router.startExampleRouter(readFile(t, "../examples/transit/router.toml"))
+	}, func(router *host) { router.startBIRDWith("192.0.2.1", readFile(t, "testdata/transit.conf")) })
+}
+
+// exampleASNReplacer gives an example's peers the transitASNs.
+var exampleASNReplacer = strings.NewReplacer("64501", "1501", "64502", "1502", "64503", "1503")
+
+// startExampleRouter runs a complete configuration, except for the settings that startRouter writes.
+func (h *host) startExampleRouter(text string) {
+	settings := regexp.MustCompile(`(?m)^(asn = 64500\nrouter_id|listen|data_directory) .*`).ReplaceAllString(text, "")
+	h.startRouter("192.0.2.1", exampleASNReplacer.Replace(settings))
+}
+
+// compareRouters splits a table among three peers, and requires that each of the four peers
+// gets the same routes and attributes from both routers.
+func compareRouters(
+	t testing.TB, seed uint64, routeCount int, startPathseal, startBIRD func(*host),
+) (pathsealSeconds, birdSeconds float64) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	tables := make([][]routeGroup, 3)
 	for _, group := range generateTable(random, routeCount, drawVariedPrefix) {
@@ -72,15 +90,8 @@ func compareTransitPolicy(t testing.TB, seed uint64, routeCount int) (pathsealSe
 		sender := []int{1, 2, 2, 2, 0}[min(random.IntN(15), 4)]
 		tables[sender] = append(tables[sender], group)
 	}
-	actual, pathsealSeconds := runTransitRouter(t, tables, func(router *host) {
-		settings := regexp.MustCompile(`(?m)^(asn = 64500\nrouter_id|listen|data_directory) .*`).
-			ReplaceAllString(readFile(t, "../examples/transit/router.toml"), "")
-		router.writeFile("customer.txt", "ip prefix-list NN permit 0.0.0.0/2 le 24\nipv6 prefix-list NN permit 2400::/9 le 48\n")
-		router.startRouter("192.0.2.1", strings.NewReplacer("64501", "1501", "64502", "1502", "64503", "1503").Replace(settings))
-	})
-	expected, birdSeconds := runTransitRouter(t, tables, func(router *host) {
-		router.startBIRDWith("192.0.2.1", readFile(t, "testdata/transit.conf"))
-	})
+	actual, pathsealSeconds := runTransitRouter(t, tables, startPathseal)
+	expected, birdSeconds := runTransitRouter(t, tables, startBIRD)
 	for index, asn := range transitASNs {
 		for prefix, attributes := range expected[index] {
 			require.Equal(t, attributes, actual[index][prefix], "%s at AS%d with seed %d", prefix, asn, seed)
