@@ -61,3 +61,15 @@ publication, for two RSA signatures. When a quota refuses it, the earlier versio
 A forgery is one network's claim of another as its neighbour. The model spreads it without a competing route, which is the case of a more-specific prefix, and uses
 the routers' own verification. For `norrland`, 2,000 sampled forgeries give 32% stopped with the signing networks' ASPAs, 44% after 100 more routers sign, and 96% if all networks publish.
 So publishing matters far more than verifying, and a member without a signing router gains from it.
+
+## Figures (moved from the manual)
+
+`bench ingest --only unsigned --aspas` gives a router 950,000 routes and 80,000 ASPAs. These are three runs on eight cores of a shared AMD EPYC:
+
+| Case | Time |
+|---|---|
+| The table arrives, and each path is verified | 0.82-0.87 s of CPU time |
+| All ASPAs arrive at a router that has the table | 0.47-0.55 s |
+| One ASPA changes, and 9,100 routes are withdrawn | 0.16-0.18 s |
+
+A router without ASPAs spends 2.5 ns on each distinct path, which the benchmark cannot measure.

@@ -59,3 +59,10 @@ The reload is slower in each pair; it also passed about 300 withdrawals instead 
 
 **Limits.** Each ROA change costs a pass over the table, about 85 ms in the test above.
 Re-signs and a new session's table wait until their prefixes have migrated. A drain or a changed host address concerns one peer, and still applies without a hold.
+
+## The rules in full (moved from the manual)
+
+A reload first loads the ROAs of each `[[roa_source]]` that it adds. It fails if one gives an error or takes more than 20 s.
+Then it moves the table to the new policies, originations and ROAs, a few hundred routes at a time. Peers and the kernel get each prefix
+wholly under the old file or wholly under the new one. A prefix whose selected route is withdrawn, revoked or replaced meanwhile is moved
+first, so it does not wait for the reload. Re-signs and a new session's table wait until their prefixes have moved. A change of the ROAs is applied in the same way.

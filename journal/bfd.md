@@ -56,3 +56,18 @@ every failure would end each graceful restart of a peer such as BIRD, whose BFD 
 Trusting only the C bit would ignore real failures at every peer that leaves it clear, Pathseal included. A failure is
 therefore ignored only if the C bit is clear and the last good packet came no later than 0.5 s after the BGP session ended.
 A BFD process that outlived its session by more has shown that it does not share its fate.
+
+## The rules in full (moved from the manual)
+
+| Event | Result |
+|---|---|
+| BFD was up, and packets stop or the peer reports it down | The session closes with "BFD down" (RFC 9384). Its routes go at once, without graceful restart. |
+| The same, during a graceful restart | The retained routes go at once. They stay only if the peer's BFD shares fate with its BGP (its C bit is clear) and stopped within 0.5 s of the session's end (RFC 5882 section 4.3). |
+| The peer does not run BFD, or disables it (AdminDown) | The session stays up, with the alarm `bfd_down`. |
+| The router stops or crashes | The peer gets four AdminDown packets, from 0.4 s after the connection closes, and the next process starts BGP after 0.6 s at the earliest. BIRD 2.0 takes AdminDown for a failure: set `bfd graceful` there to keep graceful restart. So can FRR 8.4 if `bgpd` stalls for those 0.4 s: set `neighbor X bfd check-control-plane-failure` there. |
+| The port is taken, or `pathseal-bfd` is killed | `bfd_state` is `unavailable`, with the alarm `bfd_down`. The next session tries again. |
+
+`pathseal peer list ROUTER --json` shows `bfd_state`. A child process, `pathseal-bfd`, exchanges the
+packets, so load in the router does not delay them. BFD therefore tests the path and the host; the
+hold timer detects a router process that hangs. When that process resumes, it drops the routes of each
+session whose hold time it has missed.

@@ -24,3 +24,11 @@ A hook at each place that ends a retention would touch the re-sign paths. Instea
 ## Route search
 
 It compiles a policy rule's conditions and streams like `peer received`, so it has no syntax or matcher of its own.
+
+## Figures (moved from the manual)
+
+BMP and route search: With 950,000 unsigned routes on a busy machine (`BenchmarkBMP` in `interop`, three runs), a station's first table took 0.2 to 0.3 s, and a search 0.2 to 0.6 s.
+The table's load took 0.37 to 0.40 CPU seconds without a station, 0.55 to 0.59 with one, and 0.41 to 0.49 with one that did not read.
+
+Multipath: Such routes share no nexthop group, so a failure rewrites each. With 950,000 prefixes on a busy machine that took 4.7 s, and adding the second path 7.1 s
+(`BenchmarkKernelMultipath` in `interop`, one run).

@@ -48,3 +48,21 @@ The cost is a second write of each route when its backup appears (7-11 s, in the
 every 5 s while the table changes, because the table reports only changes of the selected route. Below
 1,024 routes there is no group: rewriting is fast, and `ip route` stays plain. The backup is chosen by
 local preference, signedness and path length only, because it is used for seconds.
+
+## The rules in full (moved from the manual)
+
+| Next hop | Resolves if |
+|---|---|
+| From an eBGP peer on a shared link | It is a host in a subnet of that link, and the link is up. |
+| IPv6 link-local (RFC 2545) | The session's link is up. On an iBGP or multihop session, it replaces a global next hop only if it is the peer's address. |
+| Any other | The longest match for it leads to a link that is up. The match is among other protocols' routes in the main table and `kernel_table`, and the BGP routes, recursively. Nexthop objects are followed. Of a multipath route or a group the first working path is used. |
+
+A prefix's last IPv6 route through a gateway counts for 0.2 to 0.45 s after its deletion, while its link is up, because FRR replaces it in two steps.
+No shorter BGP route resolves a next hop within an own prefix or a blackhole route.
+A `throw` route hides the shorter routes of its own table and of BGP, and none of the other table. Routes for a specific source or TOS are ignored.
+A default route resolves only the address of a peer whose session was established through one, or through one of the router's own routes.
+
+Where 1,024 or more prefixes have the same gateway, and the same alternative on another link, their routes
+share a nexthop group (Linux 5.13 or later). `ip route` then shows the backup with weight 1; it carries no
+traffic. When the link fails, or the session ends without graceful restart, all of those prefixes move at
+once. Backups follow the table every 5 s, and one is used only until its prefix has been selected and written again.

@@ -104,3 +104,30 @@ Series that the manual does not list:
 | The same: longest pause of `bench peers` | 40, 22, 22 ms, against 106, 47, 96 |
 
 Signed ingest was thus slower than v0.2.0's in five of six pairs, by 3 to 18%. The cause was not isolated; the table's indexes no longer use huge pages.
+
+## The rules in full (moved from the manual)
+
+- **Sets.** The first signer groups the prefixes that it exports alike into sorted sets of one family. Prefixes with
+  different attributes or prepend counts, or on which the export filters decide differently, are in different sets.
+- **Attestations.** Each hop signs the set's hash, a bitmap of the members that it announces, the path so far with
+  its SKIs, and the next network. It covers no other signature.
+- **A change to one prefix** costs one signature per hop, as in BGPsec. A transit hop's attestation also selects the other members
+  that it announces on that path, so the receiver keeps one for all of them. At the first signer the prefix moves to a new set.
+  Two seconds after it has over twice the sets that it needs, the router merges those that are at most half full.
+- **A rollover** makes one attestation per set, path and target at the router and at each signer downstream.
+  Only the changed hops are sent and verified.
+- **Storage.** A route refers to a group: a path, a set, and one attestation per hop. Routes share their sets and attestations,
+  which are freed with their last route. A member without a route has no entry in the table.
+
+| Share of a tree's attestations that a router forwards | All | 1/2 | 1/4 | 1/8 | One |
+|---|---|---|---|---|---|
+| Bytes per attestation on the wire; 64 with its own signature | 38 | 52 | 70 | 94 | 204 |
+
+| What | Limit |
+|---|---|
+| Sets and attestations that no route refers to | None are kept. A session has at most 128 batches in verification, each with at most 256 KiB of sets, and the trees of one read of that size. |
+| What one route keeps in memory | One set of at most 5.4 KB, and one attestation of 104 bytes per hop. With a batch signature that is 64 bytes and a tree of at most 720, which up to 32 attestations share. |
+| `max_prefixes`, batches and the send window | They count routes, not bytes. |
+| Verifications for re-signs of routes that are not valid | 43,008 per batch, or per 16,384 such routes of a larger one; further routes are requested again. |
+| Requests for a missing set | 16,384 unsent per session, after which one ROUTE-REFRESH replaces them |
+| Other attributes of a packed route | 48 KiB; a larger route is sent unsigned |

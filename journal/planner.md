@@ -23,3 +23,13 @@ in 60 s. Removing duplicate candidates, and re-evaluating only the 300 best grou
 seconds on a loaded machine. On `norrland` the same change gave 28.39%.
 
 **Not tried.** Local search after the greedy pass.
+
+## Figures (moved from the manual)
+
+For `norrland` (seed 1), 100 routers raise the share from 4.46% to 28.4%. That plan took 2 s on one AMD EPYC core, before v0.3.0.
+
+| Field | Who publishes an ASPA | `norrland` (seed 1) |
+|---|---|---|
+| `forged_stopped_share` | The networks with a signing router, as with `lab init --aspa` | 32% |
+| `planned_forged_stopped_share` | The same after the plan | 44% with 100 routers |
+| `max_forged_stopped_share` | Every network | 96% |

@@ -9,7 +9,7 @@ authorized prefixes from its neighbours (`stale-roas-drop-authorized-route`), an
 ## Choice
 
 The router's ordinary mutual-TLS RTR session runs inside BGP extension messages. Nothing in the view, the reports or the caches changed, and a neighbour sees only
-TLS records. [The manual](../docs/relay.md) has the rules. The options below were weighed on paper, except where a number is given.
+TLS records. [The manual](../docs/router.md#relay) has the rules. The options below were weighed on paper, except where a number is given.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -57,3 +57,25 @@ as the gates of v0.3.0 did. The audit now follows the gate for that label alone 
 
 The delay of ordinary updates during a relayed full transfer. It is bounded only by the 16 KiB writes and the socket's 64 KiB of unsent data.
 A full transfer moves at most 256 KiB per round trip, so a million ROA payloads need about 3 s at 40 ms.
+
+## The rules in full (moved from the manual)
+
+A cache is *overdue* once it has failed, or has owed an answer, for 250 ms and three round trips. A router queries its caches every minute,
+and at once when a peer announces a position or probes that it has not received, or a route has an unknown key.
+
+The router opens a relayed session to each overdue cache while no direct session keeps its view current. A direct session does not if it is overdue or has no
+data, if its data is 12.5 minutes old, or if it is behind the view, or 13 s behind a peer. The router closes its relayed sessions when a direct one has caught up.
+Both kinds continue from each other's data, without a full transfer.
+
+A router that is behind a peer asks its caches to read the repository: after 10 s, or 250 ms if it is relayed.
+All times are for the default cycle.
+
+A router that starts without caches starts BGP with its relay peers first. They hold their routes back until it has its first view.
+Other peers get no answer to their OPEN until then. If `view_wait` ends without a view, all sessions start again without BGPsec, and peers go on retaining the router's routes.
+
+| Failure | What happens | Recovery |
+|---|---|---|
+| A relay dies | The router and each relay on the way take their next path at once. | None |
+| A relay stalls, alters bytes or claims a path that it lacks | The attempt fails, at the latest after 1 s of silence, and the next takes another path. That timeout doubles with each failure, up to 30 s. Of several relayed sessions one always waits 30 s, so slow relays do not end them all. | None |
+| A peer claims a false position | The router queries its caches. It adopts only what a cache has attested. | None |
+| A peer breaks the protocol | The session relays no more, and keeps its routes. The log says why. | Reset the session. |

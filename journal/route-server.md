@@ -69,3 +69,22 @@ CPU seconds before and after the commit that added the route server, alternately
 A peer must be able to override its group with `false` or `[]`, which a decoded struct does not show. Pointer fields would have changed every reader of the settings, so the
 loader lists the keys of each `[[peer]]` table in a second pass, only when a peer has a group. Included files are decoded one by one and not concatenated,
 so that a file cannot continue the previous file's last table, and an error keeps its file and line.
+
+## Figures (moved from the manual)
+
+`pathseal bench route-server --bird` has 1,000 clients and about 440,000 unsigned routes to 300,000 prefixes. Each cell lists three seeds,
+on each of which Pathseal ran before BIRD. The runs overlapped, on eight cores of a 32-core Intel Xeon that other work overloaded, so compare the CPU times.
+
+| | Pathseal | BIRD 2.0.12 |
+|---|---|---|
+| All clients announce: elapsed, s | 36, 52, 37 | 893, 878, 887 |
+| The same: CPU, s | 50, 51, 47 | 602, 596, 611 |
+| The same: peak RSS, MB | 150, 156, 166 | 279, 276, 267 |
+| The largest client leaves: elapsed, s | 1.0, 1.7, 1.4 | 26, 13, 14 |
+| The same: CPU, s | 1.5, 1.6, 1.5 | 14.8, 12.9, 12.9 |
+| The same: peak RSS, MB | 142, 140, 139 | 425, 412, 400 |
+
+The target of half of BIRD's time is met. That of half its memory is met over the whole run, and **missed** while the clients first announce.
+
+On that table, in one run, a reload took 0.6 s to add a client and 1.0 s to give all clients an export rule that matches no route. With a rule that
+changes every route it took 44 s, during which the clients already get the new routes.

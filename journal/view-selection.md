@@ -45,3 +45,53 @@ The age limit is below two cycles, so the view cannot become stale while another
 with equal content still renew each other's age. A new position is taken from whichever cache delivers
 it first, so a lasting disagreement can still change the view with each publication. The cache's
 `validation_problems` alarm leaves that to the operator.
+
+## The rules in full (moved from the manual)
+
+The cache reads once per cycle on a fixed schedule, when a long-poll returns, and when a router asks
+because it lacks a key. Unscheduled reads are limited to a burst of four, then one per second or per
+eightieth of a cycle, whichever is shorter; a limited request is deferred, not dropped. Reads of an emergency's new key and revocation have
+a further burst of 16, then one per second. A failed read is retried within 0.1 cycle. The data directory needs no backup.
+
+While keys drain, the reads that a long-poll starts are at least 5 ms apart for each of those keys, up to 8 s or 0.1 cycle.
+An emergency rollover's new key and revocation, and a router's request, do not wait for that, and neither does a revocation record that is not scheduled.
+
+- **Selection.** The router takes the highest position that a replica has signed, then the latest
+  read. If caches disagree at one position, it keeps the selected one until that fails, is empty, has
+  more degraded networks than the other, or has not read for 1.75 cycles.
+  It skips a cache that lacks one of the view's keys in a degraded network, while another that has read within 1.75 cycles validates that key.
+  It never merges caches and never returns to a lower position. It trusts its caches for
+  content and age, and accepts only a cache of its own network or of the federation.
+- **Age** counts from the start of the last quorum-confirmed read, which can precede a pushed read by a few seconds. The router subtracts the
+  age that the cache states from the time at which it sent its query, so network delay can only make
+  a view look older. Both sides use `CLOCK_BOOTTIME`, which counts suspension and ignores clock steps.
+
+Behind standard caches:
+
+- The router keeps every session open and uses the first cache in configured order that answers.
+  It passes over one that evidently lags: one that lacks a key of the view, and has missed the view's last change or lists a revoked key.
+  No failover restores a revoked key.
+- Age counts from the query that the last End of Data answered. A Pathseal cache answers standard
+  sessions with No Data Available once its own read is two cycles old, so routers behind it fail over
+  then, or turn stale after four cycles in all. It still answers a Serial Query that withdraws a revoked key, with an Expire Interval less
+  its data's age. A withdrawal with a shortened Expire Interval does not renew a router's view. Another vendor's cache can hide its age.
+- The view empties at the cache's Expire Interval. A Pathseal cache announces two days.
+- A standard validator sees a revocation only when the key's CA publishes it. Give it the SLURM file.
+- A cache without router keys is a ROA-only source.
+- With both kinds configured, a standard cache is used only once the attested view is stale, and not while its keys
+  differ from the view and are unchanged since before the view was read. The
+  router returns at the first attested read that is later than the standard cache's last change.
+
+Views are not stored, and an earlier process of the router may already have seen a revocation that a
+lagging cache lacks. So a router accepts a first view only if its repository read began after the
+router's start, and asks its caches for such a read. Behind a standard RTR cache, any End of Data counts,
+but with a Pathseal cache configured too, only in the last tenth of the wait below.
+
+| Cache | Refresh | Retry after a failed query |
+|---|---|---|
+| Pathseal cache over TLS | 0.1 cycle | 0.1 cycle |
+| Standard cache with router keys | Its Refresh Interval, at most half a cycle, since the view's age counts from End of Data | Its Retry Interval, at most half a cycle |
+| ROA-only source | Its Refresh Interval | Its Retry Interval |
+
+Neither exceeds half the Expire Interval. A Serial Notify causes a query at once, and a route under an unknown key
+causes one to a standard cache within a second. A lost connection is opened again within 5 s.

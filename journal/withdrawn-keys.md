@@ -20,3 +20,22 @@ could not tell a scheduled revocation from an emergency, nor carry the federatio
   positions a router prefers a cache that sends them, because a 0.2.0 cache also still serves keys that the federation revoked.
 - **SLURM has two paths.** RFC 8416 wants unpadded URL-safe Base64. StayRTR 0.5.1 logs "illegal base64 data", ignores the whole file and
   goes on serving the key; with padded standard Base64 it drops the key.
+
+## The rules in full (moved from the manual)
+
+A route under a key with a revocation record is `invalid` at once, whenever it arrives, unless the key is only
+retired. A key that leaves a Pathseal cache's view without a record, as at its expiry, can return, so a new route under it is `pending`.
+
+A standard cache has no records, so the router takes its withdrawals for revocations. It remembers them for 90 days, up to 65,536 keys.
+
+| How the key left | It returns with |
+|---|---|
+| Withdrawn by a standard cache that keeps other keys of the network | Only a later, undegraded read by a Pathseal cache in the same epoch |
+| Missing when a standard cache's new RTR session began | The same, or that cache's announcement in that session or in the course of a later one |
+| A standard cache withdrew the network's last key, as after a quarantine or an expired manifest | A later attested read, a standard cache that withdrew it too, or one whose keys change over two cycles later. Its routes are `pending` meanwhile. |
+| Missing after a change to a standard cache | Any view. Its routes are `pending` meanwhile. |
+
+The records, these withdrawals and the SKIs of the view are appended to `revocations.log` in the data directory. If a faulty standard cache has withdrawn
+valid keys that do not return, stop the router, delete that file and start it. The revocations in an earlier release's `withdrawn-keys.json` become records.
+
+A standard cache needs two cycles to show that an unknown key is not merely new. Routes under such a key are `pending` until then.
