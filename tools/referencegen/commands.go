@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -51,8 +52,7 @@ func addCommandSection(output *page, parent *cobra.Command, commonRows []flagRow
 		if len(commandRows)-len(ownRows) == len(commonRows) {
 			usage, commandRows = usage+" †", ownRows
 		}
-		_, details, _ := strings.Cut(command.Long, "\n\n")
-		output.addRow(usage, formatHelp(command.Short+". "+details))
+		output.addRow(usage, formatHelp(cmp.Or(command.Long, command.Short+".")))
 		for _, row := range commandRows {
 			if commandNames[row] == nil {
 				rows = append(rows, row)
@@ -105,5 +105,5 @@ var (
 
 // formatHelp converts help text to Markdown.
 func formatHelp(text string) string {
-	return quotedCommandPattern.ReplaceAllString(codeWordPattern.ReplaceAllString(capitalize(text), "`$0`"), "`$1`")
+	return capitalize(quotedCommandPattern.ReplaceAllString(codeWordPattern.ReplaceAllString(text, "`$0`"), "`$1`"))
 }

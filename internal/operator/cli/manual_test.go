@@ -36,3 +36,14 @@ func TestManualLinksResolve(t *testing.T) {
 		}
 	}
 }
+
+// listDocumentedMetrics returns the full names in pages, and those of the table rows that start with a prefix.
+func listDocumentedMetrics(pages string) []string {
+	names := regexp.MustCompile(`pathseal_\w*[a-z]\b`).FindAllString(pages, -1)
+	for _, row := range regexp.MustCompile("(?m)^\\| `(pathseal_\\w*)`[^|]*\\|(.*)").FindAllStringSubmatch(pages, -1) {
+		for _, name := range regexp.MustCompile(" `(\\w+)").FindAllStringSubmatch(row[2], -1) {
+			names = append(names, row[1]+name[1])
+		}
+	}
+	return names
+}

@@ -114,8 +114,7 @@ func TestOperatorCommandsOnRunningLab(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		pages := readManualPage(t, "alerts.yml") + readManualPage(t, "monitoring.md")
-		for _, name := range regexp.MustCompile(`pathseal_\w+`).FindAllString(pages, -1) {
+		for _, name := range listDocumentedMetrics(readManualPage(t, "alerts.yml") + readManualPage(t, "monitoring.md")) {
 			// A healthy fabric has no sample of pathseal_alarm; the daemon package tests it.
 			if name != "pathseal_alarm" && !strings.Contains(string(exposition), "# TYPE "+name+" ") {
 				t.Errorf("no daemon exports %s", name)
