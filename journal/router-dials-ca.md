@@ -21,6 +21,9 @@ These were compared by reasoning; only the last was built.
   an unreachable router, and cost an emergency its standby key. Always waiting would delay the revocation for a router that is down.
 - **The address was a second factor.** A thief of a router's TLS key had to be at its address too, and now does not. So a connection that still answers
   is never replaced, and the refusal raises an alarm. That detects a copy, and does not stop it: it can win at any reconnection.
+- **A copy that wins leaves evidence.** The refusal's alarm ended a minute after the copy had left, and a copy that connected while the router was cut off raised none.
+  A router now states a random process identifier and its uptime. If another process with the same key has answered the CA since this one started, both existed at once,
+  and the alarm stays until the key is replaced or the CA restarts. Comparing source addresses would raise it behind every NAT pool. A stopped router still leaves no evidence.
 
 ## Numbers
 

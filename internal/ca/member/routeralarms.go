@@ -69,7 +69,7 @@ var routerAlarms = []struct {
 	{alarmKeyOverdue, daemon.SeverityWarning, "keys are older than key_lifetime"},
 	{alarmGateHeld, daemon.SeverityWarning, "rollovers have been held for three cycles"},
 	{alarmRouterUnreachable, daemon.SeverityWarning, "routers do not answer the CA"},
-	{alarmRouterConnectedTwice, daemon.SeverityCritical, "a second process with the credentials of these routers has been refused"},
+	{alarmRouterConnectedTwice, daemon.SeverityCritical, "two processes have connected with the credentials of each of these routers"},
 	{alarmRouterQuarantined, daemon.SeverityWarning, "routers get no key until a rollover is started"},
 	{alarmRevocationUnpublished, daemon.SeverityCritical,
 		"the repository has not acknowledged a revocation or emergency, so the keys of these routers may still be valid"},

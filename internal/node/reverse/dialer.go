@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -42,8 +43,10 @@ type DialerOptions struct {
 
 // Dialer keeps one connection to each of a network's CAs, active or standby. It is safe for concurrent use.
 type Dialer struct {
-	options DialerOptions
-	changed chan struct{}
+	options   DialerOptions
+	changed   chan struct{}
+	processID uint64
+	startedAt time.Time
 
 	mutex     sync.Mutex
 	addresses []string
@@ -52,7 +55,9 @@ type Dialer struct {
 
 // NewDialer returns a Dialer without addresses.
 func NewDialer(options DialerOptions) *Dialer {
-	return &Dialer{options: options, changed: make(chan struct{}, 1), outages: map[string]error{}}
+	return &Dialer{
+		options: options, changed: make(chan struct{}, 1), processID: rand.Uint64(), startedAt: time.Now(), outages: map[string]error{},
+	}
 }
 
 // SetAddresses replaces the CAs' addresses. The connections to those that stay are kept.
@@ -174,6 +179,7 @@ func (d *Dialer) openConnection(ctx context.Context, address string) (_ *upgrade
 		return nil, err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocolName}}
+	request.Header.Set(processHeader, fmt.Sprintf(processFormat, d.processID, time.Since(d.startedAt).Milliseconds()))
 	if err := request.Write(secured); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -52,11 +53,44 @@ type routerState struct {
 	// duplicateAt is when a second connection was last refused, and duplicateAddress its source.
 	duplicateAt      time.Time
 	duplicateAddress string
+	// answerer is the process that has last answered a request, which was sent at answeredAt.
+	answerer   process
+	answeredAt time.Time
+	// displacer is the last process that has answered the CA while another with the same TLS key was running.
+	displacer process
+}
+
+// process describes the other end of a connection.
+type process struct {
+	id        uint64
+	startedAt time.Time
+	address   string
+	keyDigest [sha256.Size]byte
+}
+
+// describeProcess gives a startedAt that is not before the true one. A request without processHeader counts as a new process.
+func describeProcess(request *http.Request) process {
+	described := process{address: request.RemoteAddr, keyDigest: sha256.Sum256(request.TLS.PeerCertificates[0].RawSubjectPublicKeyInfo)}
+	var uptimeMilliseconds int64
+	_, _ = fmt.Sscanf(request.Header.Get(processHeader), processFormat, &described.id, &uptimeMilliseconds)
+	described.startedAt = time.Now().Add(-time.Duration(uptimeMilliseconds) * time.Millisecond)
+	return described
+}
+
+// observeProcess compares a process that has connected with its predecessor. Only another TLS key clears displacer.
+func (s *routerState) observeProcess(next process) {
+	if next.keyDigest != s.displacer.keyDigest {
+		s.displacer = process{}
+	}
+	if next.keyDigest == s.answerer.keyDigest && next.id != s.answerer.id && next.startedAt.Before(s.answeredAt) {
+		s.displacer = s.answerer
+	}
 }
 
 type clientConnection struct {
 	*upgradedConnection
 	client *http.ClientConn
+	peer   process
 }
 
 // NewRegistry returns a Registry that accepts the routers of mux's network.
@@ -75,7 +109,7 @@ func (r *Registry) Run(ctx context.Context) error {
 }
 
 func (r *Registry) handleUpgrade(writer http.ResponseWriter, request *http.Request) {
-	name, certificate := httpapi.GetCaller(request).Name, r.options.Credentials.GetCertificate()
+	name, certificate, peer := httpapi.GetCaller(request).Name, r.options.Credentials.GetCertificate(), describeProcess(request)
 	if err := r.admitRouter(request, name); err != nil {
 		httpapi.WriteError(writer, err)
 		return
@@ -86,7 +120,7 @@ func (r *Registry) handleUpgrade(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	buffered, _ := buffer.Peek(buffer.Reader.Buffered())
-	connection := &clientConnection{upgradedConnection: newUpgradedConnection(hijacked, *request.TLS, buffered)}
+	connection := &clientConnection{upgradedConnection: newUpgradedConnection(hijacked, *request.TLS, buffered), peer: peer}
 	go r.holdConnection(name, connection, certificate) // The return frees the server's buffers and the stack of the handshake.
 }
 
@@ -145,7 +179,7 @@ func (r *Registry) addConnection(name string, connection *clientConnection) bool
 	defer r.mutex.Unlock()
 	if r.routers[name] == nil {
 		for otherName, state := range r.routers {
-			if state.connection == nil && time.Since(state.disconnectedAt) > redialTimeout {
+			if len(r.routers) >= r.options.MaxRouterCount && state.connection == nil && time.Since(state.disconnectedAt) > redialTimeout {
 				delete(r.routers, otherName)
 			}
 		}
@@ -158,6 +192,7 @@ func (r *Registry) addConnection(name string, connection *clientConnection) bool
 		return false
 	}
 	r.routers[name].connection = connection
+	r.routers[name].observeProcess(connection.peer)
 	r.announceChange()
 	return true
 }
@@ -188,14 +223,25 @@ func (r *Registry) findConnection(name string) (connection *clientConnection, de
 	return nil, r.startedAt.Add(redialTimeout), r.changed
 }
 
-// FindDuplicate returns the address from which a second process with the router's credentials has dialled within the last minute.
+// FindDuplicate returns the address from which a second process with the router's credentials has been refused within the last minute,
+// or else that from which one has held the connection while the other was running.
 func (r *Registry) FindDuplicate(name string) (address string, isFound bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if state := r.routers[name]; state != nil && time.Since(state.duplicateAt) < time.Minute {
 		address, _, _ = net.SplitHostPort(state.duplicateAddress)
+	} else if state != nil {
+		address, _, _ = net.SplitHostPort(state.displacer.address)
 	}
 	return address, address != ""
+}
+
+func (r *Registry) recordAnswer(name string, connection *clientConnection, sentAt time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if state := r.routers[name]; state != nil {
+		state.answerer, state.answeredAt = connection.peer, sentAt
+	}
 }
 
 // waitForConnection fails at once for a router that is known to be down, as a refused dial does.
@@ -255,7 +301,11 @@ func (t routerTransport) RoundTrip(request *http.Request) (*http.Response, error
 		if err != nil {
 			return nil, err
 		}
+		sentAt := time.Now()
 		response, err := t.registry.sendRequest(connection, request)
+		if err == nil {
+			t.registry.recordAnswer(t.name, connection, sentAt)
+		}
 		if err == nil || ctx.Err() != nil {
 			return response, err
 		}

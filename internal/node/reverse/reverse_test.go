@@ -142,6 +142,30 @@ func TestSecondProcessIsRefusedWhileTheFirstAnswers(t *testing.T) {
 	authority.waitForAnswer(t, "r1", "second ca input")
 }
 
+func TestCopyThatWinsAReconnectionIsReportedUntilTheKeyIsReplaced(t *testing.T) {
+	t.Parallel()
+	federation := identitytest.NewFederation(t)
+	authority := startCA(t, federation.IssueCredentials(testASN, identity.RoleCA, "ca"), "127.0.0.1:0")
+	credentials := federation.IssueCredentials(testASN, identity.RoleRouter, "r1")
+	// connectRouter returns once the connection has ended again, so that no process is refused.
+	connectRouter := func(router *testRouter, label string) (isDuplicated bool) {
+		router.SetAddresses([]string{authority.address})
+		authority.waitForAnswer(t, "r1", label+" ca input")
+		_, isDuplicated = authority.FindDuplicate("r1")
+		router.SetAddresses(nil)
+		authority.waitForAnswer(t, "r1", "")
+		return isDuplicated
+	}
+	require.False(t, connectRouter(startRouter(t, credentials, "first"), "first"))
+	restarted := startRouter(t, credentials, "restarted")
+	require.False(t, connectRouter(restarted, "restarted"))
+	require.False(t, connectRouter(restarted, "restarted"))
+	require.False(t, connectRouter(startRouter(t, credentials, "copy"), "copy"))
+	require.True(t, connectRouter(restarted, "restarted"))
+	require.True(t, connectRouter(startRouter(t, credentials, "later"), "later"))
+	require.False(t, connectRouter(startRouter(t, federation.IssueCredentials(testASN, identity.RoleRouter, "r1"), "joined"), "joined"))
+}
+
 func TestSilentConnectionIsReplaced(t *testing.T) {
 	t.Parallel()
 	federation := identitytest.NewFederation(t)
