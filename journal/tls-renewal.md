@@ -95,3 +95,13 @@ standby has it too. It enters a certificate from `tls issue` there within a cycl
 | `tls issue --lifetime 720h` | The certificate and each renewal last that long, from 2 minutes to a year. It is renewed with two thirds left, and the alarm needs less than a sixth. A replica's must last several cycles. |
 | `tls issue --no-renewal` | The certificate expires. Use it for temporary access, and where a lost copy must not stay usable. |
 | `federation certify --lifetime`, `federation renew --lifetime` | The same for both certificates of a membership, from ten cycles. It never shortens an RPKI certificate. |
+
+## Replacing the root
+
+`replace-tls-root --finish` saw only members and the federation's nodes, so it cut off every joined host that had not joined again.
+
+| Option | Outcome |
+|---|---|
+| A renewal carries the new root | Rejected by reasoning. A node trusts the successor that its own chain confirms. Whoever has the old root can certify the member's key under a second successor and answer the renewal with that, so the replacement would fail in the case for which it exists. The member's key would have to sign the new root, and a node would have to write `ca_file`. |
+| Compare issue times with the member's new certificate | Wrong for a leaf that is issued between `federation renew` and `member install` |
+| **Record the new root with each leaf's first chain, and have `--finish` read the members' logs** | It names the holders that remain. `--force` exists so that no member can keep a leaked root in use. |

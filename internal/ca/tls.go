@@ -22,6 +22,7 @@ func (n *Node) GetTLSIssuer() tlsauthority.Issuer {
 func (n *Node) OpenTLSService(log tlsauthority.Log) *tlsauthority.Service {
 	service := &tlsauthority.Service{
 		Issuer: n.GetTLSIssuer(), Daemon: n.Daemon, Repository: n.Repository, Log: log, Cycle: n.Settings.Cycle.Duration(),
+		IsHosted: n.IsHosted(),
 	}
 	service.RegisterHandlers()
 	return service

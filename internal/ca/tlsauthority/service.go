@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -54,6 +56,8 @@ type Service struct {
 	// RenewMembership is set at the trust anchor. It fails unless applicant is the TLS authority of a current member.
 	RenewMembership func(ctx context.Context, applicant identity.Applicant) error
 	Cycle           time.Duration
+	// IsHosted means that no command issues certificates in the directory.
+	IsHosted bool
 
 	renewalMutex sync.Mutex
 }
@@ -70,9 +74,15 @@ func (s *Service) RegisterHandlers() {
 	})
 }
 
-// Run answers the queued requests, and reviews the certificates once per cycle, until ctx ends.
+// Run answers the queued requests, and reviews the certificates once per cycle, until ctx ends. During a replacement of the root
+// it also reviews them after each change of the authority file, because the retirement waits for the log to have the new ones.
 func (s *Service) Run(ctx context.Context) error {
 	review := time.After(min(s.Cycle, time.Minute))
+	var filePoll <-chan time.Time
+	if !s.IsHosted {
+		filePoll = time.Tick(identity.ReloadInterval)
+	}
+	var reviewedFile fs.FileInfo
 	for {
 		var err error
 		select {
@@ -81,6 +91,8 @@ func (s *Service) Run(ctx context.Context) error {
 		case <-review:
 			err = s.reviewCertificates(ctx)
 			review = time.After(max(s.Cycle, time.Second))
+		case <-filePoll:
+			reviewedFile, err = s.reviewChangedFile(ctx, reviewedFile)
 		case <-ctx.Done():
 			return nil
 		}
@@ -88,6 +100,25 @@ func (s *Service) Run(ctx context.Context) error {
 			s.Daemon.Logger.Warn("the work on the TLS certificates failed, and is repeated", "error", err)
 		}
 	}
+}
+
+// reviewChangedFile returns the version of the authority file that needs no further review. previous is the last result, or nil.
+func (s *Service) reviewChangedFile(ctx context.Context, previous fs.FileInfo) (fs.FileInfo, error) {
+	file, _ := os.Stat(filepath.Join(s.Directory, identity.AuthorityFileName)) // The periodic review reports an unreadable file.
+	if file == nil || previous != nil && os.SameFile(file, previous) && file.ModTime().Equal(previous.ModTime()) {
+		return previous, nil
+	}
+	authority, err := identity.LoadAuthority(s.Directory)
+	if err != nil || !authority.IsReplacingRoot() || authority.ASN() == identity.FederationASN {
+		return file, err
+	}
+	if _, hasLog := s.Log.GetInventory(); !hasLog {
+		return previous, nil
+	}
+	if err := s.reviewCertificates(ctx); err != nil {
+		return previous, err
+	}
+	return file, nil
 }
 
 // loadKnownAuthority returns the authority with the revocations that the process and the directory have.
@@ -102,7 +133,10 @@ func (s *Service) reviewCertificates(ctx context.Context) error {
 		return err
 	}
 	listHolders := func() (expiring, outdated []string) {
-		return listExpiringOperators(s.listCertificates(authority)), authority.ListPreviousRootLeaves(s.mergeInventory(authority))
+		for _, holder := range authority.ListPreviousRootLeaves(s.mergeInventory(authority), authority.SelectRevoked()) {
+			outdated = append(outdated, fmt.Sprintf("%s %q", holder.Role, holder.Name))
+		}
+		return listExpiringOperators(s.listCertificates(authority)), outdated
 	}
 	expiring, outdated := listHolders()
 	if len(expiring)+len(outdated) > 0 { // Only then is it worth parsing the revocations of the whole federation.

@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"crypto/x509"
-	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -22,12 +23,14 @@ type CertificateRecord struct {
 	IssuedAt  time.Time `json:"issued_at,omitzero"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	Terms     Terms     `json:"terms,omitzero"`
+	// NewRootKeyID is the result of findNewRootKeyID for the first chain. A renewal keeps it, because that leaves the holder's files alone.
+	NewRootKeyID []byte `json:"new_root_key_id,omitempty"`
 }
 
 func describeCertificate(holder Identity, certificate *x509.Certificate) CertificateRecord {
 	keyDigest := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
 	return CertificateRecord{
-		holder, certificate.AuthorityKeyId, keyDigest[:], getIssueTime(certificate), certificate.NotAfter, GetTerms(certificate),
+		holder, certificate.AuthorityKeyId, keyDigest[:], getIssueTime(certificate), certificate.NotAfter, GetTerms(certificate), nil,
 	}
 }
 
@@ -38,7 +41,18 @@ func DescribeChain(chainPEM []byte) (CertificateRecord, error) {
 		return CertificateRecord{}, err
 	}
 	holder, err := FromCertificate(certificate)
-	return describeCertificate(holder, certificate), err
+	record := describeCertificate(holder, certificate)
+	record.NewRootKeyID = findNewRootKeyID(chainPEM)
+	return record, err
+}
+
+// findNewRootKeyID returns the key identifier of the new root if chainPEM was issued during a replacement, and otherwise nil.
+func findNewRootKeyID(chainPEM []byte) []byte {
+	chain, _ := parseBlocks(chainPEM, certificateBlock, x509.ParseCertificate) // The caller has reported a malformed leaf.
+	if index := slices.IndexFunc(chain, isSuccession); index >= 0 {
+		return chain[index].SubjectKeyId
+	}
+	return nil
 }
 
 // GetSchedule describes the recorded certificate, which must be a leaf.
@@ -65,8 +79,10 @@ func (i Inventory) FindRecord(record CertificateRecord) CertificateRecord {
 
 // AddRecord returns the inventory with record, unless it has a later renewal. It drops the records that expired long before now.
 func (i Inventory) AddRecord(record CertificateRecord, now time.Time) Inventory {
-	if i.FindRecord(record).ExpiresAt.After(record.ExpiresAt) {
+	if previous := i.FindRecord(record); previous.ExpiresAt.After(record.ExpiresAt) {
 		return i
+	} else if !previous.ExpiresAt.IsZero() {
+		record.NewRootKeyID = previous.NewRootKeyID
 	}
 	return append(slices.DeleteFunc(slices.Clone(i), func(known CertificateRecord) bool {
 		return known.isSameCertificate(record) || now.Sub(known.ExpiresAt) > expiredRecordRetention
@@ -85,7 +101,7 @@ func (a *Authority) ListLeafRecords() (records []CertificateRecord) {
 	for _, issued := range a.issued {
 		if holder, err := Parse(issued.Holder); err == nil && issued.RevokedAt.IsZero() && issued.IssuerKeyID != nil {
 			records = append(records,
-				CertificateRecord{holder, issued.IssuerKeyID, issued.KeyDigest, issued.NotBefore, issued.NotAfter, issued.Terms})
+				CertificateRecord{holder, issued.IssuerKeyID, issued.KeyDigest, issued.NotBefore, issued.NotAfter, issued.Terms, issued.NewRootKeyID})
 		}
 	}
 	return records
@@ -108,25 +124,21 @@ func (a *Authority) ExtendRecord(chainPEM []byte) error {
 	return a.RecordCertificate(chainPEM)
 }
 
-// ListPreviousRootLeaves names, while the root is being replaced, each holder whose valid certificates all precede the
-// member's own from the new root. Its files have the previous root, whose retirement cuts it off.
-func (a *Authority) ListPreviousRootLeaves(inventory Inventory) (names []string) {
-	if previous, _ := a.findReplacement(); previous == nil || a.asn == FederationASN {
+// ListPreviousRootLeaves returns, while the root is being replaced, the holders in a member's inventory whose valid credentials were
+// all issued under the previous root, whose retirement cuts them off. The authority is that member's, or the root.
+func (a *Authority) ListPreviousRootLeaves(inventory Inventory, isRevoked func(CertificateRecord) bool) (holders []Identity) {
+	succession := a.findSuccession()
+	if succession == nil {
 		return nil
 	}
-	isRevoked, isReissued := a.SelectRevoked(), map[Identity]bool{}
+	isReissued := map[Identity]bool{}
 	for _, record := range inventory {
-		if !isRevoked(record) && !record.GetSchedule().IsExpired() {
-			isReissued[record.Identity] = isReissued[record.Identity] || !record.IssuedAt.Before(getIssueTime(a.certificate))
+		if !record.Identity.IsFederation() && !isRevoked(record) && !record.GetSchedule().IsExpired() {
+			isReissued[record.Identity] = isReissued[record.Identity] || bytes.Equal(record.NewRootKeyID, succession.SubjectKeyId)
 		}
 	}
-	for holder, isDone := range isReissued {
-		if !isDone {
-			names = append(names, fmt.Sprintf("%s %q", holder.Role, holder.Name))
-		}
-	}
-	slices.Sort(names)
-	return names
+	maps.DeleteFunc(isReissued, func(_ Identity, isDone bool) bool { return isDone })
+	return slices.SortedFunc(maps.Keys(isReissued), func(x, y Identity) int { return strings.Compare(x.String(), y.String()) })
 }
 
 // SelectRevoked returns a function that reports whether a known revocation, or the retirement of a root, covers a record.

@@ -33,6 +33,8 @@ type issuedCertificate struct {
 	Terms Terms    `json:"terms,omitzero"`
 	// Certificate is the DER of a member's authority that a successor of the first root has issued.
 	Certificate []byte `json:"certificate,omitempty"`
+	// NewRootKeyID is as in CertificateRecord.
+	NewRootKeyID []byte `json:"new_root_key_id,omitempty"`
 }
 
 // RecordCertificate retains a result of IssueLeaf or SignMember, so that it can be revoked.
@@ -51,6 +53,7 @@ func (a *Authority) RecordCertificate(certificatePEM []byte) error {
 			Holder: holder, Serial: certificate.SerialNumber.Bytes(), KeyDigest: keyDigest[:],
 			NotBefore: getIssueTime(certificate), NotAfter: certificate.NotAfter, IssuerKeyID: certificate.AuthorityKeyId,
 			Hosts: listHosts(certificate), Terms: GetTerms(certificate), Certificate: memberCertificate,
+			NewRootKeyID: findNewRootKeyID(certificatePEM),
 		})
 	}
 	return nil

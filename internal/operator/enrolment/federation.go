@@ -127,21 +127,33 @@ func (f *Federation) GetMember(asn uint32) (federation.Member, error) {
 // It returns the holders that have no certificate from the new root yet.
 func (f *Federation) ReplaceTLSRoot(ctx context.Context) (remaining []string, err error) {
 	clients, _ := f.listFederationClients(ctx) // Only RetireTLSRoot needs the repository.
+	leaves, _ := f.listPreviousRootLeaves(ctx, clients, 0)
 	err = tlsauthority.Update(ctx, f.directory, func(root *identity.Authority) (err error) {
 		if !root.IsReplacingRoot() {
 			err = root.ReplaceRoot()
 		}
-		remaining = f.listPreviousRootHolders(root, clients)
+		remaining = append(f.listPreviousRootHolders(root, clients), leaves...)
 		return err
 	})
 	return remaining, err
 }
 
 // RetireTLSRoot revokes the root that ReplaceTLSRoot has replaced, once no holder depends on it.
-func (f *Federation) RetireTLSRoot(ctx context.Context) error {
+func (f *Federation) RetireTLSRoot(ctx context.Context) error { return f.retireTLSRoot(ctx, true) }
+
+// ForceTLSRootRetirement is RetireTLSRoot without regard to members' own holders, so that no member can keep a leaked root in use.
+func (f *Federation) ForceTLSRootRetirement(ctx context.Context) error {
+	return f.retireTLSRoot(ctx, false)
+}
+
+func (f *Federation) retireTLSRoot(ctx context.Context, checksMemberLeaves bool) error {
 	// Until ReloadInterval after its renewal, a node may still present its certificate from the old root.
 	clock.Sleep(ctx, identity.ReloadInterval)
 	clients, listErr := f.listFederationClients(ctx)
+	var leaves []string
+	if checksMemberLeaves && listErr == nil {
+		leaves, listErr = f.listPreviousRootLeaves(ctx, clients, inventoryTimeout)
+	}
 	return tlsauthority.Update(ctx, f.directory, func(root *identity.Authority) error {
 		if !root.IsReplacingRoot() {
 			text, err := config.ReadText(tlsauthority.GetTrustFile(f.directory), identity.MaxTrustUpdateBytes)
@@ -156,6 +168,10 @@ func (f *Federation) RetireTLSRoot(ctx context.Context) error {
 		}
 		if listErr != nil {
 			return listErr
+		}
+		if len(leaves) > 0 {
+			return fmt.Errorf("these holders have credentials only from the old root, and --force would cut them off; "+
+				"have them join again, issue new credentials or revoke them first: %s", strings.Join(leaves, ", "))
 		}
 		return root.RetirePreviousRoot()
 	})

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestTLSRootIsNotRetiredWhileAJoinedHolderDependsOnIt(t *testing.T) {
+	const finish = "pathseal federation replace-tls-root federation --finish"
+	startGuideFederation(t).Run(strings.Replace(tlsFunctions, finish, "", 1) + `
+join_viewer() { pathseal join "$(pathseal token create viewer $1 --json | jq -r .token)" --directory $1; }
+for name in rejoined absent revoked; do join_viewer $name; done
+cp -r absent previous
+
+{ echo 'hosted_directory = "hosted"'; echo "repository = $repository"; sed -n '/^cache = /,/^]/p' as64500/ca.toml; } >federation/hosted1.toml
+cat >>federation/hosted1.toml <<END
+data_directory = "data/hosted1"
+api_listen = "127.0.1.30:8443"
+tls = { ca_file = "tls/hosted1/ca.pem", cert_file = "tls/hosted1/cert.pem", key_file = "tls/hosted1/key.pem" }
+END
+issue_hosting_credentials() { pathseal tls issue federation hosted-ca hosted1 --output federation/tls/hosted1; }
+host_member() {
+  pathseal federation host federation --asn 64502 --prefix 192.0.2.0/24 --server 127.0.1.30:8443 --operator bo "$@" |
+    pathseal join - --directory bo
+}
+as_hosted() { pathseal "$@" --server 127.0.1.30:8443 --credentials bo; }
+issue_hosting_credentials; start_daemon ca federation/hosted1
+as_federation health --wait 1m --server 127.0.1.30:8443
+host_member
+as_hosted token create router lulea | pathseal join - --directory lulea --listen 127.0.4.1:1790 --api-listen 127.0.4.1:8443
+start_daemon router lulea/router
+wait_until has_output 'lulea .*active' as_hosted key list
+
+replace_tls_root
+issue_hosting_credentials
+host_member --replace
+pathseal health --wait 1m --server 127.0.2.1:8443
+join_viewer rejoined
+pathseal tls revoke as64500 viewer revoked
+
+has_exit_code 1 ` + finish + ` 2>refusal.txt
+has_output 'first: pathseal://as64500/viewer/absent, pathseal://as64502/router/lulea$' cat refusal.txt
+has_output '^  pathseal://as64500/viewer/absent$' pathseal federation replace-tls-root federation
+pathseal key list --credentials absent
+
+cp -r federation copy
+pathseal federation replace-tls-root copy --finish --force
+join_viewer absent
+as_hosted token create router lulea --replace | pathseal join - --directory lulea
+` + finish + `
+wait_until has_output 'remote error: tls' pathseal key list --credentials previous
+for name in rejoined absent; do pathseal key list --credentials $name; done
+as_hosted rollover start lulea --emergency --wait
+`)
+}
