@@ -26,6 +26,23 @@ The package's tests pass against 0.24.1 and 0.26.5.
 - With the store down, an emergency revoked its key within 0.1 s through the replicas, but the command said that routers might still accept it:
   the CA forgot the admitted record once the ledger had it.
 
+- The error of a stopped store wrapped the `ENOENT` of its socket. Commands took that for a directory that names no replica, as at the founding.
+- Each command tried a wrong PIN once, so three of them could lock a token. A file that records the rejection would need a writable directory that every
+  user and host shares. The token already counts, so no process logs in while it reports its final try. The price is that a correct PIN then needs one
+  login with another program. SoftHSM2 has no counter, so the test adds the flag in a relay. A TPM's owner password has no lockout.
+
+## Revocations without the trust anchor's signature
+
+`federation revoke` and a federation-wide emergency were commits to the federation's log, which the trust anchor's key signs. Both only need the ledger to take effect.
+
+| Decision | Without the store | Rejected |
+|---|---|---|
+| A member's revocation | The command appends `member_revoked` with a federation operator's credentials, which the replicas already allowed. The keys get their records, and the repository refuses new ones. | One request per key: the member's CA would replace each. The trust anchor's own TLS credentials: they would then end any membership without the CA key. |
+| An order | The trust anchor appends it, without its lease, which it cannot acquire after a start without the store. Its TLS key could already revoke any router key. | Moving the endpoint to the replicas: it is documented at the trust anchor. |
+
+Any trust anchor copies both from the ledger into the log once it can sign. Until then they are only in the ledger and its copies, the member's TLS credentials stay valid and its
+CA can still change its ROAs. So `federation revoke` exits with 1, as it does while no trust anchor runs.
+
 ## Measurements
 
 The deployment guide's federation on a busy machine, five emergencies each, `total_seconds`: files 0.10 to 0.14, SoftHSM2 0.08 to 0.20, swtpm 0.11 to 0.23.

@@ -206,6 +206,24 @@ func TestNoticesArriveWithALaterViewAndLeaveStandardRRDPValid(t *testing.T) {
 	require.Equal(t, byte('<'), testutil.Must(c.fetchFile(0, rrdp.PathUpdate))[0])
 }
 
+func TestOnlyTheTrustAnchorAppendsAnOrderAndNothingElseWithoutItsLease(t *testing.T) {
+	c, members := startCluster(t, firstASN)
+	synchronizeLog(t, members[0].openLog(members[0].client))
+	anchor := &testPublisher{testCA: c.anchor, client: c.newPublicationClient(0, allReplicas...)}
+	anchor.requestLease(t, createLeaseRequest(anchor.Key, 1))
+	withoutLease := c.newPublicationClient(0, allReplicas...)
+	order := ledger.Entry{Kind: ledger.KindReplacementOrdered, ID: "o", ExpiresAt: time.Now().Add(time.Hour)}
+	revocation := ledger.Entry{Kind: ledger.KindMemberRevoked, Member: firstASN}
+	for _, client := range []*publication.Client{members[0].client, c.newOperatorClient(0, allReplicas...)} {
+		require.Equal(t, http.StatusForbidden, httpapi.GetStatus(client.AppendEntry(t.Context(), order)))
+	}
+	_, err := withoutLease.AppendEntries(t.Context(), order, revocation)
+	require.Equal(t, http.StatusForbidden, httpapi.GetStatus(err))
+	require.ErrorContains(t, withoutLease.AppendEntry(t.Context(), revocation), "superseded")
+	requireAppended(t, withoutLease, order)
+	require.Len(t, updateCopy(t, members[0].client, publication.LedgerCopy{}).State.ListOrders(), 1)
+}
+
 func TestLedgerIsFencedAndPrivateToEachMember(t *testing.T) {
 	c, members := startCluster(t, firstASN, secondASN)
 	member := members[0]

@@ -41,18 +41,22 @@ func getLedgerWriter(request *http.Request) ledger.Writer {
 }
 
 // appendEntries fences a CA by its lease. An operator needs none, so a request does not depend on a CA.
+// Nor does an order, because a trust anchor that starts without its key store cannot acquire the lease.
 func (s *writeServer) appendEntries(request *http.Request, input api.LedgerAppend) (result api.LedgerResult, err error) {
 	if err := checkEntryCount(input); err != nil {
 		return result, err
 	}
-	if slices.ContainsFunc(input.Entries, func(entry ledger.Entry) bool { return entry.Kind == ledger.KindReplacementOrdered }) {
-		return result, httpapi.Errorf(http.StatusForbidden, "an entry of kind %s is recorded only through the federation's log",
+	writer := getLedgerWriter(request)
+	isOrder := slices.ContainsFunc(input.Entries, func(entry ledger.Entry) bool { return entry.Kind == ledger.KindReplacementOrdered })
+	if isOrder && (!writer.IsCA || writer.Member != 0 || len(input.Entries) > 1) {
+		return result, httpapi.Errorf(http.StatusForbidden, "only the trust anchor may append an entry of kind %s, and only alone",
 			ledger.KindReplacementOrdered)
 	}
-	writer := getLedgerWriter(request)
 	buildCommand := func(current *state) (*command, error) {
 		if !current.hasLedger() {
 			return nil, errNoLedger
+		} else if isOrder && !current.hasAuthorityLogs() {
+			return nil, errNoLogs
 		}
 		if err := current.checkMayAppend(writer.Member); err != nil {
 			return nil, err
@@ -73,7 +77,7 @@ func (s *writeServer) appendEntries(request *http.Request, input api.LedgerAppen
 		return proposal, err
 	}
 	var committed *state
-	if writer.IsCA {
+	if writer.IsCA && !isOrder {
 		committed, err = s.replica.commitLeased(request, buildCommand)
 	} else {
 		committed, err = s.replica.commitCommand(request.Context(), buildCommand)

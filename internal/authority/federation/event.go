@@ -16,7 +16,7 @@ import (
 )
 
 // The kinds that only the federation's log has. Each comment names the event's Data. The fold also applies
-// ledger.KindMemberCertified with a certification, KindCAKeyReplaced, KindMemberRevoked, KindOriginsEnded and
+// ledger.KindMemberCertified with a certification, KindCAKeyReplaced, KindMemberRevoked, KindOriginsEnded, KindReplacementOrdered and
 // KindKeyRevokedByFederation. An event's OccurredAt is the time of its decision, and its EnrolmentSKI limits it to that enrolment.
 const (
 	kindPrefixesSet ledger.Kind = "member_prefixes_set" // []netip.Prefix
@@ -118,10 +118,18 @@ func (s State) ListSuccessionEvents(successions ...api.Succession) (events []aut
 	return events
 }
 
-// ListLedgerEvents returns the events for what recorded has ended and s has not. An earlier release writes only to the ledger,
-// and an operator may append to it.
+// ListLedgerEvents returns the events for what recorded has ended or ordered and s has not. An earlier release writes only to the ledger,
+// and so do an operator and a trust anchor whose key store is unavailable.
 func (s State) ListLedgerEvents(recorded *ledger.State) (events []authority.Event) {
 	addEvent := func(entry ledger.Entry) { events = append(events, authority.Event{Entry: entry}) }
+	for _, order := range recorded.ListOrders() {
+		if request := order.Request; !slices.Contains(s.OrderIDs, order.ID) {
+			addEvent(ledger.Entry{
+				Kind: ledger.KindReplacementOrdered, ID: order.ID, Members: order.Members, ExpiresAt: order.Deadline, Imported: true,
+				OccurredAt: request.At, Actor: request.Actor, Reason: request.Reason, SuspectedAt: request.SuspectedAt,
+			})
+		}
+	}
 	for _, known := range recorded.ListMembers() {
 		member := s.Members[known.ASN]
 		for _, ski := range known.RevokedEnrolments {

@@ -98,6 +98,10 @@ func (s *State) applyFederationEvent(event *authority.Event) {
 	switch event.Kind {
 	case kindOriginsImported:
 		s.AreOriginsImported = true
+	case ledger.KindReplacementOrdered:
+		if !slices.Contains(s.OrderIDs, event.ID) {
+			s.OrderIDs = appendCopy(s.OrderIDs, event.ID)
+		}
 	case kindNodeCertified:
 		if record, isValid := decodeData[identity.CertificateRecord](event); isValid {
 			s.Nodes = s.Nodes.AddRecord(record, event.OccurredAt)

@@ -167,3 +167,20 @@ func TestRevocationDoesNotStartAtACommandBeforeTheEnrolment(t *testing.T) {
 		}
 	}
 }
+
+func TestOrderFromTheLedgerEntersTheLogOnceAndCanBeRestored(t *testing.T) {
+	now, anchor := time.Unix(1_800_000_000, 0).UTC(), ledger.Writer{Identity: "pathseal://federation/ca/anchor", IsCA: true}
+	order := ledger.Entry{Kind: ledger.KindReplacementOrdered, ID: "o", Members: []uint32{requestASN}, ExpiresAt: now.Add(time.Hour)}
+	recorded, _ := new(ledger.State).AppendEntries(anchor, now, order)
+	events := State{}.ListLedgerEvents(recorded)
+	require.Len(t, events, 1)
+	require.Empty(t, State{}.ApplyEvents(events...).ListLedgerEvents(recorded))
+
+	for _, base := range []*ledger.State{recorded, {}} {
+		next, refusals := base.AppendEntries(anchor, now.Add(2*time.Hour), events[0].Entry)
+		require.Nil(t, refusals[0])
+		require.Len(t, next.ListOrders(), 1)
+		actual := next.ListOrders()[0]
+		require.Equal(t, []any{now, order.ExpiresAt, order.Members}, []any{actual.Request.At, actual.Deadline, actual.Members})
+	}
+}

@@ -26,6 +26,8 @@ type State struct {
 	Nodes identity.Inventory `json:"nodes,omitempty"`
 	// Successions holds the replacements of the trust anchor's own key, in order.
 	Successions []api.Succession `json:"successions,omitempty"`
+	// OrderIDs identifies the federation-wide emergencies that the log has.
+	OrderIDs []string `json:"order_ids,omitempty"`
 	// AreOriginsImported means that Member.Origins accounts for the copies that an earlier release has published.
 	AreOriginsImported bool `json:"are_origins_imported,omitempty"`
 }

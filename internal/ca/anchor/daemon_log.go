@@ -119,10 +119,8 @@ func (a *anchorDaemon) commitEvents(ctx context.Context, decide decideFunc) (fed
 		if event.Basis, err = a.Repository.ReadLedgerPosition(ctx); err != nil {
 			return *a.provisional, err
 		}
-		if result, err := a.Repository.AppendEntries(ctx, event.Entry); err != nil {
+		if err := a.Repository.AppendEntry(ctx, event.Entry); err != nil {
 			return *a.provisional, err
-		} else if result.Refusals[0] != nil {
-			return *a.provisional, result.Refusals[0]
 		}
 	}
 	a.setProvisional(a.provisional.ApplyEvents(events...))

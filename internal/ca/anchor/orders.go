@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/keystore"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
@@ -65,13 +66,21 @@ func (a *anchorDaemon) handleOrder(request *http.Request, input api.OrderRequest
 		Kind: ledger.KindReplacementOrdered, ID: input.ID, Members: draft.Members, OccurredAt: draft.Time, ExpiresAt: draft.Deadline,
 		Actor: httpapi.GetCaller(request).String(), Reason: justification.Reason, SuspectedAt: justification.SuspectedAt,
 	}
-	_, err = commitToLog(ctx, a.log, func(federation.State) []authority.Event { return []authority.Event{{Entry: entry}} })
-	if err != nil {
+	if err := a.commitOrder(ctx, entry); err != nil {
 		return draft, ca.ExplainCommitError(err)
 	}
 	a.Daemon.Logger.Info("federation-wide emergency ordered", "id", entry.ID, "deadline", entry.ExpiresAt, "actor", entry.Actor,
 		"reason", entry.Reason)
 	return a.readProgress(ctx, api.OrderQuery{ID: entry.ID})
+}
+
+// commitOrder appends entry to the ledger alone if the key store cannot sign a commit. commitInputs then adds it to the log later.
+func (a *anchorDaemon) commitOrder(ctx context.Context, entry ledger.Entry) error {
+	_, err := commitToLog(ctx, a.log, func(federation.State) []authority.Event { return []authority.Event{{Entry: entry}} })
+	if errors.Is(err, keystore.ErrUnavailable) {
+		return a.Repository.AppendEntry(ctx, entry)
+	}
+	return err
 }
 
 // findRepeatedOrder returns the latest order if it has keys left and the same arguments as input, and otherwise one without an ID.

@@ -22,6 +22,7 @@ import (
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/keystore"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -50,6 +51,8 @@ type trustVersion struct {
 	successionCount int
 	revokedKeyCount int
 	epoch           uint64
+	// retryAt is set if the key store has not signed the supplement.
+	retryAt time.Time
 }
 
 // synchronizeTrust gives the repository the TLS root's CRL, the state's revoked TLS authorities and the key successions,
@@ -79,27 +82,33 @@ func (a *anchorDaemon) synchronizeTrust(ctx context.Context, timeout time.Durati
 	revokedKeys := state.ListRevokedTLSKeys()
 	version.tlsUpdate, version.successionCount, version.revokedKeyCount = string(local.TLSUpdate), len(local.Successions), len(revokedKeys)
 	a.trust.mutex.Lock()
+	if retryAt := a.trust.acknowledged.retryAt; time.Now().Before(retryAt) {
+		version.retryAt = retryAt
+	}
 	isAcknowledged := version == a.trust.acknowledged
 	a.trust.mutex.Unlock()
 	if isAcknowledged {
 		return nil
 	}
-	local.TLSUpdate = slices.Concat(a.exportSupplement(revokedKeys), local.TLSUpdate)
+	supplement, retryAt := a.exportSupplement(revokedKeys)
+	local.TLSUpdate, version.retryAt = slices.Concat(supplement, local.TLSUpdate), retryAt
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return a.exchangeTrust(ctx, local, version)
 }
 
 // exportSupplement only logs an error, which must not hold back the revocations of the ca_file.
-func (a *anchorDaemon) exportSupplement(revokedKeys []identity.RevokedMemberKey) (supplement []byte) {
+func (a *anchorDaemon) exportSupplement(revokedKeys []identity.RevokedMemberKey) (supplement []byte, retryAt time.Time) {
 	root, err := identity.LoadAuthority(a.getAuthorityDirectory())
 	if err == nil {
 		supplement, err = root.ExportSupplement(revokedKeys)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, keystore.ErrUnavailable) { // key_store_unavailable reports it.
+		retryAt = time.Now().Add(retryInterval)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		a.Daemon.Logger.Warn("reading the members' TLS authorities failed", "error", err)
 	}
-	return supplement
+	return supplement, retryAt
 }
 
 // AnnounceSuccessor commits succession while the previous key still signs the log, so that any holder of the log can restore it.

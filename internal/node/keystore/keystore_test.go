@@ -5,10 +5,17 @@ import (
 	"crypto"
 	"crypto/rand"
 	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
 	"math/big"
+	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -53,6 +60,7 @@ func TestReferencedKeySignsAcrossARestartOfItsStore(t *testing.T) {
 			require.NoError(t, err)
 			assert.Equal(t, server.URI, GetStoreURI(key))
 			require.ErrorIs(t, ProbeKey(key), ErrUnavailable)
+			require.NotErrorIs(t, ProbeKey(key), os.ErrNotExist)
 			server.Start()
 			requireSignsCertificate(t, key)
 
@@ -116,7 +124,7 @@ func TestTokenNamesAWrongPINOrLabel(t *testing.T) {
 	server := keystoretest.StartToken(t)
 	require.NoError(t, os.WriteFile(server.PINFile, []byte("000000"), 0o600))
 	_, err := GenerateKey(server.URI, P256)
-	require.ErrorIs(t, err, errWrongPIN)
+	require.ErrorContains(t, err, "the PIN is wrong in "+server.PINFile)
 	assert.Equal(t, []byte("000000"), testutil.Must(getStore(server.URI)).device.(*token).rejectedPIN)
 
 	require.NoError(t, os.WriteFile(server.PINFile, []byte("\ufeff123456\r\n"), 0o600))
@@ -126,6 +134,54 @@ func TestTokenNamesAWrongPINOrLabel(t *testing.T) {
 
 	_, err = GenerateKey(string(bytes.Replace([]byte(server.URI), []byte("test%20token"), []byte("other"), 1)), P256)
 	require.ErrorContains(t, err, `no token has the label "other"; the server has ["test token"]`)
+}
+
+// startRetryCounter relays to server, and adds what SoftHSM2 lacks: the flag of a token that locks at the third wrong PIN.
+func startRetryCounter(t *testing.T, server *keystoretest.Server) (uri string, failureCount *atomic.Int32) {
+	failureCount = new(atomic.Int32)
+	socketPath := testutil.Must(parseURI(server.URI)).(*token).socketPath
+	listener := testutil.Must(net.Listen("unix", socketPath+"2"))
+	t.Cleanup(func() { _ = listener.Close() })
+	relayResponses := func(client, upstream net.Conn) {
+		defer func() { _ = errors.Join(client.Close(), upstream.Close()) }()
+		_, err := io.CopyN(client, upstream, 1) // the protocol version
+		for header := make([]byte, rpcHeaderBytes); err == nil; {
+			if _, err = io.ReadFull(upstream, header); err != nil {
+				return
+			}
+			body := make([]byte, binary.BigEndian.Uint32(header[4:])+binary.BigEndian.Uint32(header[8:]))
+			_, _ = io.ReadFull(upstream, body) // The next read fails too.
+			if index := bytes.Index(body, []byte("test token")); index >= 0 && failureCount.Load() >= 2 {
+				flags := body[index+32+tokenFlagsOffset:]
+				assert.NotZero(t, binary.BigEndian.Uint64(flags)&0x10000, "SoftHSM2 sets CKF_USER_PIN_COUNT_LOW in these flags")
+				binary.BigEndian.PutUint64(flags, binary.BigEndian.Uint64(flags)|flagUserPINFinalTry)
+			} else if bytes.HasSuffix(body, encodeUlong(uint64(returnPINIncorrect))) {
+				failureCount.Add(1)
+			}
+			_, err = client.Write(slices.Concat(header, body))
+		}
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			upstream := testutil.Must(dialSocket(socketPath))
+			go func() { _, _ = io.Copy(upstream, client) }()
+			go relayResponses(client, upstream)
+		}
+	}()
+	return strings.Replace(server.URI, socketPath, socketPath+"2", 1), failureCount
+}
+
+func TestProcessesWithAWrongPINLeaveTheTokensLastAttempt(t *testing.T) {
+	t.Parallel()
+	server := keystoretest.StartToken(t)
+	uri, failureCount := startRetryCounter(t, server)
+	require.NoError(t, os.WriteFile(server.PINFile, []byte("000000"), 0o600))
+	for index := range 5 {
+		_, err := GenerateKey(fmt.Sprint(uri, "#", index), P256) // Each spelling of the URI has its own state, like another process.
+		require.ErrorContains(t, err, "the PIN is wrong")
+		require.Equal(t, index >= 2, strings.Contains(err.Error(), "would lock the token"))
+	}
+	require.EqualValues(t, 2, failureCount.Load())
 }
 
 func TestMalformedURIIsRefused(t *testing.T) {

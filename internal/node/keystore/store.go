@@ -114,8 +114,8 @@ func runOperation[T any](s *store, timeout time.Duration, operation func() (T, e
 				finished <- outcome{result, err}
 			}()
 		case done := <-finished:
-			if done.err != nil {
-				return result, fmt.Errorf("%w: %s: %w", ErrUnavailable, s.uri, done.err)
+			if done.err != nil { // The cause is not wrapped: a caller would take a missing socket for a missing file of its own.
+				return result, fmt.Errorf("%w: %s: %s", ErrUnavailable, s.uri, done.err.Error())
 			}
 			return done.result, nil
 		case <-timer.C:

@@ -28,6 +28,7 @@ const (
 	classPublicKey, classPrivateKey                                       = 2, 3
 	mechanismRSAKeyPair, mechanismRSA, mechanismECKeyPair, mechanismECDSA = 0x0, 0x1, 0x1040, 0x1041
 	sessionFlags                                                          = 0x6 // CKF_RW_SESSION and CKF_SERIAL_SESSION
+	flagUserPINFinalTry                                                   = 0x20000
 	userTypeUser                                                          = 1
 )
 
@@ -41,6 +42,8 @@ const (
 	digestInfoSHA256 = "\x30\x31\x30\x0d\x06\x09\x60\x86\x48\x01\x65\x03\x04\x02\x01\x05\x00\x04\x20"
 	// attributeValueOffset is the length of the count, type, validity flag and length that precede a single attribute's value.
 	attributeValueOffset = 13
+	// tokenFlagsOffset is the length of the manufacturer, model and serial number that separate a token's label from its flags.
+	tokenFlagsOffset = 4 + 32 + 4 + 16 + 4 + 16
 )
 
 // token is a PKCS #11 token behind `p11-kit server`. A key pair has its name as CKA_ID.
@@ -83,9 +86,13 @@ func (t *token) openSession() error {
 	if err != nil {
 		return err
 	}
-	slot, err := t.findSlot()
+	slot, flags, err := t.findSlot()
 	if err != nil {
 		return err
+	}
+	if flags&flagUserPINFinalTry != 0 { // rejectedPIN does not cover the attempts of other processes.
+		return fmt.Errorf("%w, or has been, and one more failure would lock the token: correct %s, and log in once with another program",
+			errWrongPIN, t.pinFile)
 	}
 	if t.session, err = t.client.invokeCall(callOpenSession, encodeUlong(slot), encodeUlong(sessionFlags)); err != nil {
 		return err
@@ -101,29 +108,32 @@ func (t *token) openSession() error {
 	return err
 }
 
-func (t *token) findSlot() (uint64, error) {
+func (t *token) findSlot() (slot, flags uint64, _ error) {
 	results, err := t.client.invokeCall(callGetSlotList, []byte{1}, encodeUint32(maxSlotCount))
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	slots, err := decodeHandles(results)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	var labels []string
 	for _, slot := range slots {
 		if results, err = t.client.invokeCall(callGetTokenInfo, encodeUlong(slot)); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		label := string(bytes.TrimRight(readCounted(&results), " "))
 		if label == t.label {
-			return slot, nil
+			if !results.Skip(tokenFlagsOffset) || !results.ReadUint64(&flags) {
+				return 0, 0, errMalformedResponse
+			}
+			return slot, flags, nil
 		}
 		if label != "" { // A token has none until it is initialized.
 			labels = append(labels, label)
 		}
 	}
-	return 0, fmt.Errorf("no token has the label %q; the server has %q", t.label, labels)
+	return 0, 0, fmt.Errorf("no token has the label %q; the server has %q", t.label, labels)
 }
 
 // findObject returns an encoded handle, or nil.

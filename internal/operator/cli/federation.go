@@ -17,6 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/keystore"
 	"pathseal.example/pathseal/internal/operator/enrolment"
 	"pathseal.example/pathseal/internal/router/policy"
 )
@@ -221,6 +222,7 @@ func newFederationRevokeCommand() *cobra.Command {
 	var asn uint32
 	var timeout time.Duration
 	var isDryRun bool
+	var operator fleetOptions
 	command := &cobra.Command{
 		Use: "revoke DIR --asn ASN", Short: "Permanently revoke a member's CA, router keys and TLS credentials", Args: cobra.ExactArgs(1),
 	}
@@ -237,7 +239,9 @@ func newFederationRevokeCommand() *cobra.Command {
 		if err := printRevocationImpact(command, federation, asn, isDryRun); err != nil || isDryRun {
 			return err
 		}
-		if err := federation.RevokeMember(command.Context(), asn); err != nil {
+		if err := federation.RevokeMember(command.Context(), asn); errors.Is(err, keystore.ErrUnavailable) {
+			return revokeWithoutKeyStore(command, federation, asn, operator, err)
+		} else if err != nil {
 			return err
 		}
 		startedAt := time.Now()
@@ -258,19 +262,46 @@ func newFederationRevokeCommand() *cobra.Command {
 	addASNFlag(command, &asn)
 	addAcknowledgementFlag(command, &timeout)
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the routers, keys and prefixes that the revocation affects")
+	command.Flags().StringVar(&operator.credentialsDirectory, "credentials", "",
+		"`DIR` of a federation operator, used only if the key store is unavailable (default $PATHSEAL_CREDENTIALS, or ~/.config/pathseal)")
 	return command
 }
 
+// revokeWithoutKeyStore always returns an error, because at most the router keys are revoked. storeErr is the failure of the key store.
+func revokeWithoutKeyStore(
+	command *cobra.Command, federation *enrolment.Federation, asn uint32, operator fleetOptions, storeErr error,
+) error {
+	err := federation.RevokeInLedger(command.Context(), asn, func() (*identity.Credentials, error) {
+		_ = operator.applyDefaults() // Only the list of servers can fail, which is not used.
+		credentials, err := identity.Load(identity.NewFiles(operator.credentialsDirectory))
+		if err != nil || !credentials.Identity().IsFederation() || credentials.Identity().Role != identity.RoleOperator {
+			return nil, errors.Join(errors.New("--credentials must name those of a federation operator"), err)
+		}
+		return credentials, nil
+	})
+	if err != nil {
+		return fmt.Errorf("the revocation of AS%d is only queued, because %w\nits router keys are not revoked yet: %w", asn, storeErr, err)
+	}
+	return fmt.Errorf("the router keys of AS%d are revoked, and it can certify no other; "+
+		"a trust anchor revokes its certificates and TLS credentials once it can sign: %w", asn, storeErr)
+}
+
 func newReplaceTLSRootCommand() *cobra.Command {
-	var isFinish bool
-	command := newFederationSubcommand("replace-tls-root DIR [--finish]", "Start, follow or finish the replacement of the TLS root", 1,
+	var isFinish, isForced bool
+	command := newFederationSubcommand("replace-tls-root DIR [--finish [--force]]", "Start, follow or finish the replacement of the TLS root", 1,
 		func(command *cobra.Command, federation *enrolment.Federation, _ []string) error {
 			if isFinish {
-				if err := federation.RetireTLSRoot(command.Context()); err != nil {
+				retireRoot := federation.RetireTLSRoot
+				if isForced {
+					retireRoot = federation.ForceTLSRootRetirement
+				}
+				if err := retireRoot(command.Context()); err != nil {
 					return err
 				}
 				return printMessage(command,
 					"Recorded the retirement of the old TLS root. The running trust anchor distributes it. Take a new backup.")
+			} else if isForced {
+				return config.InputErrorf("--force needs --finish")
 			}
 			remaining, err := federation.ReplaceTLSRoot(command.Context())
 			if err != nil {
@@ -285,6 +316,7 @@ func newReplaceTLSRootCommand() *cobra.Command {
 			})
 		})
 	command.Flags().BoolVar(&isFinish, "finish", false, "retire the old root, and with it all credentials that have not been issued again")
+	command.Flags().BoolVar(&isForced, "force", false, "with --finish: also cut off the members' nodes and operators that have the old root")
 	return command
 }
 

@@ -85,6 +85,42 @@ as_federation health --wait 1m
 `)
 }
 
+func TestFederationOrdersAndRevokesWithoutItsKeyStore(t *testing.T) {
+	shell, federationStore, _ := startFederationInStores(t, keystoretest.StartTPM)
+	shell.Run(`
+pathseal rollover start umea --wait; first_ski=$(get_active_ski)
+order_emergency() { as_federation rollover start --all --emergency --as-federation "$@"; }
+`)
+	federationStore.SendSignal(syscall.SIGSTOP)
+	shell.Run(`
+order_emergency --wait
+has_output 'is revoked' as_federation key show "$first_ski"
+has_route valid; second_ski=$(get_active_ski)
+`)
+	federationStore.Stop()
+	shell.Run(`
+stop_daemon federation/ca; start_daemon ca federation/ca
+wait_until has_output key_store_unavailable as_federation health
+order_emergency --wait --member 64500
+has_output 'is revoked' as_federation key show "$second_ski"
+has_route valid
+
+has_exit_code 1 pathseal federation revoke federation --asn 64500 2>refusal.txt
+grep 'not revoked yet: --credentials must name' refusal.txt
+has_route valid
+for attempt in 1 2; do
+  has_output 'router keys of AS64500 are revoked' pathseal federation revoke federation --asn 64500 --credentials federation/tls/operator
+done
+wait_until has_route unsigned
+`)
+	federationStore.Start()
+	shell.Run(`
+wait_until has_output tls_credentials_revoked as_federation health --server 127.0.2.1:8443
+has_route unsigned
+pathseal federation revoke federation --asn 64500
+`)
+}
+
 func TestCAOutlivesItsStoreAndRevokesInAnEmergency(t *testing.T) {
 	shell, _, memberStore := startFederationInStores(t, keystoretest.StartTPM)
 	shell.Run(`

@@ -21,13 +21,20 @@ const (
 	commitTimeout = 25 * time.Second
 )
 
+func (f *Federation) listReplicas() (replicas []string, err error) {
+	if replicas = loadAnchorSettings(f.directory).Repository; len(replicas) == 0 {
+		if replicas, err = f.anchor.ListReplicas(); err != nil {
+			return nil, fmt.Errorf("the trust anchor has not run on %s: %w", f.directory, err)
+		}
+	}
+	return replicas, nil
+}
+
 // prepareRepositoryAccess returns operator credentials that exist only in memory. Its error is fs.ErrNotExist
 // if the directory does not name the replicas.
 func (f *Federation) prepareRepositoryAccess() (replicas []string, credentials *identity.Credentials, err error) {
-	if replicas = loadAnchorSettings(f.directory).Repository; len(replicas) == 0 {
-		if replicas, err = f.anchor.ListReplicas(); err != nil {
-			return nil, nil, fmt.Errorf("the trust anchor has not run on %s: %w", f.directory, err)
-		}
+	if replicas, err = f.listReplicas(); err != nil {
+		return nil, nil, err
 	}
 	root, err := identity.LoadAuthority(f.directory)
 	if err != nil {

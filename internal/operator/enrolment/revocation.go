@@ -15,12 +15,15 @@ import (
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/keystore"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // RevokeMember revokes every CA key and TLS authority of network asn, or queues that for WaitForRevocation or a running trust anchor.
 // One request is the whole decision, so an interrupted call revokes everything or nothing.
+// After keystore.ErrUnavailable the request is queued, and RevokeInLedger can give it effect.
 func (f *Federation) RevokeMember(ctx context.Context, asn uint32) error {
-	return tlsauthority.Update(ctx, f.directory, func(root *identity.Authority) error {
+	err := tlsauthority.Update(ctx, f.directory, func(root *identity.Authority) error {
 		known, err := f.anchor.ProjectState() // An invalid file must not stop a revocation.
 		if _, isKnown := known.Members[asn]; !isKnown && !root.HasMemberRecord(asn) {
 			return errors.Join(config.InputErrorf("AS%d is not a member", asn), err, f.connectError)
@@ -31,6 +34,33 @@ func (f *Federation) RevokeMember(ctx context.Context, asn uint32) error {
 		f.submitRequests(ctx)
 		return root.RevokeMember(asn) // The directory's ca_file is for the nodes that no trust update reaches.
 	})
+	if err == nil && errors.Is(f.connectError, keystore.ErrUnavailable) {
+		return f.connectError
+	}
+	return err
+}
+
+// RevokeInLedger ends the current enrolment of member asn, and with it its router keys, without a signature of the key store.
+// Any trust anchor that can sign then revokes the certificates. loadOperator is called only if the TLS root cannot issue credentials.
+func (f *Federation) RevokeInLedger(ctx context.Context, asn uint32, loadOperator func() (*identity.Credentials, error)) error {
+	if f.repository == nil {
+		replicas, err := f.listReplicas()
+		if err != nil {
+			return err
+		}
+		credentials, err := loadOperator()
+		if err != nil {
+			return err
+		}
+		f.repository = publication.NewClient(credentials, replicas, connectTimeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	position, err := f.repository.ReadLedgerPosition(ctx)
+	if err != nil {
+		return err
+	}
+	return f.repository.AppendEntry(ctx, ledger.Entry{Kind: ledger.KindMemberRevoked, Member: asn, Basis: position})
 }
 
 // WaitForRevocation reports whether the repository publishes the result of RevokeMember before ctx ends.

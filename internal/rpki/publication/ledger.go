@@ -60,6 +60,15 @@ func (c *Client) AppendEntries(ctx context.Context, entries ...ledger.Entry) (re
 	return result, nil
 }
 
+// AppendEntry is AppendEntries for one entry, whose refusal is an error of type *ledger.Refusal.
+func (c *Client) AppendEntry(ctx context.Context, entry ledger.Entry) error {
+	result, err := c.AppendEntries(ctx, entry)
+	if err == nil && result.Refusals[0] != nil {
+		return result.Refusals[0]
+	}
+	return err
+}
+
 // PushEntries returns lost, a result of ledger.State.ListLostEntries, to the repository. It needs no lease.
 func (c *Client) PushEntries(ctx context.Context, lost []ledger.Entry) error {
 	for batch := range slices.Chunk(lost, api.MaxLedgerAppendCount) {
