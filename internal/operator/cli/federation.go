@@ -288,7 +288,7 @@ func revokeWithoutKeyStore(
 
 func newReplaceTLSRootCommand() *cobra.Command {
 	var isFinish, isForced bool
-	command := newFederationSubcommand("replace-tls-root DIR [--finish [--force]]", "Start, follow or finish the replacement of the TLS root", 1,
+	command := newFederationSubcommand("replace-tls-root DIR [--finish]", "Start, follow or finish the replacement of the TLS root", 1,
 		func(command *cobra.Command, federation *enrolment.Federation, _ []string) error {
 			if isFinish {
 				retireRoot := federation.RetireTLSRoot

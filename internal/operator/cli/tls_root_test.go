@@ -12,8 +12,10 @@ join_viewer() { pathseal join "$(pathseal token create viewer $1 --json | jq -r 
 for name in rejoined absent revoked; do join_viewer $name; done
 cp -r absent previous
 
-{ echo 'hosted_directory = "hosted"'; echo "repository = $repository"; sed -n '/^cache = /,/^]/p' as64500/ca.toml; } >federation/hosted1.toml
-cat >>federation/hosted1.toml <<END
+cat >federation/hosted1.toml <<END
+hosted_directory = "hosted"
+repository = $repository
+$(sed -n '/^cache = /,/^]/p' as64500/ca.toml)
 data_directory = "data/hosted1"
 api_listen = "127.0.1.30:8443"
 tls = { ca_file = "tls/hosted1/ca.pem", cert_file = "tls/hosted1/cert.pem", key_file = "tls/hosted1/key.pem" }
