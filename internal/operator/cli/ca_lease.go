@@ -53,7 +53,7 @@ func newCATakeoverCommand() *cobra.Command {
 				return err
 			}
 			row := newLeaseRow(standby)
-			if err := standby.Post(command.Context(), api.PathLease, nil, &row.LeaseStatus); err != nil {
+			if row.LeaseStatus, err = standby.TakeOverLease(command.Context()); err != nil {
 				return err
 			}
 			return printLeaseRows(command, []leaseRow{row}, nil)

@@ -363,3 +363,19 @@ func (f *Fleet) FindStandbyCA(ctx context.Context, name string) (*Endpoint, erro
 	}
 	return selectFirstMatch(standbys, err, config.InputErrorf("no such standby CA in %s", f.source))
 }
+
+// TakeOverLease makes the standby e the active CA. That closes and opens its listener, so it then waits until e serves in its new role.
+func (e *Endpoint) TakeOverLease(ctx context.Context) (status api.LeaseStatus, err error) {
+	if err := e.Post(ctx, api.PathLease, nil, &status); err != nil {
+		return status, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, promotionTimeout)
+	defer cancel()
+	for {
+		err := e.Get(ctx, api.PathCARollover, new(api.CARollover)) // A standby answers with status 409.
+		isRestarting := err != nil && slices.Contains([]int{0, http.StatusConflict}, httpapi.GetStatus(err))
+		if !isRestarting || !clock.Sleep(ctx, takeoverPollInterval/10) {
+			return status, nil
+		}
+	}
+}

@@ -58,3 +58,25 @@ func TestReadsAndUpdatesReachTheSuccessor(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"second"}, names)
 }
+
+func TestTakeoverReturnsOnceTheStandbyServesAsTheActiveCA(t *testing.T) {
+	federation := identitytest.NewFederation(t)
+	var queryCount atomic.Int64
+	address := serveCA(t, federation.IssueCredentials(64500, identity.RoleCA, "standby"), func(mux *httpapi.Mux) {
+		httpapi.HandleQuery(mux, "POST "+api.PathLease, httpapi.AllowSameNetwork(identity.RoleOperator),
+			func(*http.Request) (api.LeaseStatus, error) { return api.LeaseStatus{State: api.LeaseActive}, nil })
+		httpapi.HandleQuery(mux, "GET "+api.PathCARollover, httpapi.AllowRead, func(*http.Request) (rollover api.CARollover, _ error) {
+			switch queryCount.Add(1) {
+			case 1:
+				return rollover, httpapi.Errorf(http.StatusConflict, "this CA is a standby")
+			case 2:
+				panic(http.ErrAbortHandler)
+			}
+			return rollover, nil
+		})
+	})
+	daemons := testutil.Must(OpenServers([]string{address}, federation.IssueCredentials(64500, identity.RoleOperator, "anna"), time.Minute))
+	defer daemons.Close()
+	require.Equal(t, api.LeaseActive, testutil.Must(daemons.Endpoints[0].TakeOverLease(t.Context())).State)
+	require.EqualValues(t, 3, queryCount.Load())
+}
