@@ -208,7 +208,7 @@ func TestTLSRootIsNotRetiredWhileUnrecordedNodeDependsOnIt(t *testing.T) {
 	const holder = "pathseal://federation/ca/ca"
 	require.Contains(t, testutil.Must(federation.ReplaceTLSRoot(t.Context())), holder)
 	require.ErrorContains(t, federation.RetireTLSRoot(t.Context()), holder)
-	testutil.Must(enrolment.IssueCredentials(f.getAnchorDirectory(), t.TempDir(), identity.RoleCA, "ca", nil))
+	testutil.Must(enrolment.IssueCredentials(f.getAnchorDirectory(), t.TempDir(), identity.LeafRequest{Role: identity.RoleCA, Name: "ca"}))
 	require.NotContains(t, testutil.Must(federation.ReplaceTLSRoot(t.Context())), holder)
 }
 
@@ -216,7 +216,8 @@ func TestTLSRootIsNotRetiredWhileStoppedNodeOfAnotherHostDependsOnIt(t *testing.
 	f := startFixture(t, 1, nil)
 	f.saveTLSRoot(f.federation.GetAuthority(identity.FederationASN))
 	standby, _, directory := f.createStandbyAnchor()
-	testutil.Must(enrolment.IssueCredentials(filepath.Dir(directory), t.TempDir(), identity.RoleCache, "backup", nil)) // It never runs.
+	unusedCache := identity.LeafRequest{Role: identity.RoleCache, Name: "backup"}
+	testutil.Must(enrolment.IssueCredentials(filepath.Dir(directory), t.TempDir(), unusedCache))
 	standby.startDaemon()
 	const holder = "pathseal://federation/cache/backup"
 	listHolders := func() []string {

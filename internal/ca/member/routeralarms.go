@@ -30,8 +30,9 @@ const (
 	alarmGateOverridden = "gate_overridden"
 	// alarmRouterUnreachable (warning) means that a router does not answer the CA. Action: Run `rollover status`, which shows the error.
 	alarmRouterUnreachable = "router_unreachable"
-	// alarmRouterConnectedTwice (critical) means that two processes dial with one router's credentials. The text has the address of the
-	// refused one, which may be yours. Action: If either is not yours, revoke the credentials and start an emergency.
+	// alarmRouterConnectedTwice (critical) means that two processes dial with one router's credentials. The text has the address of
+	// one, which may be yours. If both have been connected, it stays until the router has new credentials or the CA restarts.
+	// Action: If either is not yours, revoke the credentials and start an emergency.
 	alarmRouterConnectedTwice = "router_connected_twice"
 	// alarmRouterQuarantined (warning) means that a router gets no key. Action: Once it is trusted again, run `rollover start`.
 	alarmRouterQuarantined = "router_quarantined"

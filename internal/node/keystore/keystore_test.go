@@ -190,9 +190,10 @@ func TestMalformedURIIsRefused(t *testing.T) {
 		"pkcs11:token=a?socket=/a&pin-value=1", "pkcs11:token=a;object=b?socket=/a&pin-source=/b", "pkcs11:id=a?socket=/a&pin-source=/b",
 		"pkcs11:token=%?socket=/a&pin-source=/b", "tpm:/a\nName: b",
 	} {
-		require.ErrorContains(t, CheckURI(uri), "key store", uri)
+		_, err := parseURI(uri)
+		require.ErrorContains(t, err, "key store", uri)
 	}
-	require.NoError(t, CheckURI("tpm:/dev/tpmrm0?pin-source=/etc/pin"))
+	require.NotNil(t, testutil.Must(parseURI("tpm:/dev/tpmrm0?pin-source=/etc/pin")))
 }
 
 func FuzzDecodeKey(f *testing.F) {

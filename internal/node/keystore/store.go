@@ -50,14 +50,6 @@ type store struct {
 // stores maps each URI to its *store, so that the keys of a process share one login.
 var stores sync.Map
 
-// CheckURI returns an error unless uri is empty or has a valid syntax.
-func CheckURI(uri string) (err error) {
-	if uri != "" {
-		_, err = parseURI(uri)
-	}
-	return err
-}
-
 func getStore(uri string) (*store, error) {
 	parsed, err := parseURI(uri)
 	if err != nil {

@@ -29,7 +29,7 @@ func newTLSIssueCommand() *cobra.Command {
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request.Role, request.Name = identity.Role(arguments[1]), arguments[2]
-		files, err := enrolment.IssueRequestedCredentials(arguments[0], outputDirectory, request)
+		files, err := enrolment.IssueCredentials(arguments[0], outputDirectory, request)
 		if err != nil {
 			return err
 		}

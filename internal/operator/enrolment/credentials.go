@@ -15,13 +15,8 @@ import (
 const confirmationPollInterval = 50 * time.Millisecond
 
 // IssueCredentials writes a new TLS key and certificate to outputDirectory. It replaces earlier credentials of the
-// same identity and refuses to replace others. Without hosts, it keeps those of the identity's previous certificate.
-func IssueCredentials(directory, outputDirectory string, role identity.Role, name string, hosts []string) (identity.Files, error) {
-	return IssueRequestedCredentials(directory, outputDirectory, identity.LeafRequest{Role: role, Name: name, Hosts: hosts})
-}
-
-// IssueRequestedCredentials is IssueCredentials for request, whose PublicKey it sets.
-func IssueRequestedCredentials(directory, outputDirectory string, request identity.LeafRequest) (identity.Files, error) {
+// same identity and refuses to replace others. Without request.Hosts, it keeps those of the identity's previous certificate.
+func IssueCredentials(directory, outputDirectory string, request identity.LeafRequest) (identity.Files, error) {
 	var leaf identity.Leaf
 	files := identity.NewFiles(outputDirectory)
 	err := tlsauthority.Update(context.Background(), directory, func(authority *identity.Authority) (err error) {

@@ -24,8 +24,8 @@ func TestOutdatedAuthorityIssuesNothingUnderARetiredRoot(t *testing.T) {
 	}
 	expected := readTree(t, ".")
 	for name, err := range map[string]error{
-		"federation's leaf": getError(IssueCredentials("federation", "repo1", identity.RoleRepo, "repo1", nil)),
-		"member's leaf":     getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)),
+		"federation's leaf": getError(issueCredentials("federation", "repo1", identity.RoleRepo, "repo1", nil)),
+		"member's leaf":     getError(issueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)),
 		"certification":     certifyMember(t, federation, 64501, "later.json", "new.json"),
 		"renewal":           federation.RenewMember(t.Context(), Exchange{ASN: 64500, RequestPath: "request.json", ResponsePath: "new.json"}),
 		"installation":      InstallResponse("member", "response.json"),
@@ -37,18 +37,18 @@ func TestOutdatedAuthorityIssuesNothingUnderARetiredRoot(t *testing.T) {
 	require.NoError(t, current.Save("federation"))
 	require.NoError(t, federation.RenewMember(t.Context(), Exchange{ASN: 64500, RequestPath: "request.json", ResponsePath: "response.json"}))
 	require.NoError(t, InstallResponse("member", "response.json"))
-	require.NoError(t, getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)))
+	require.NoError(t, getError(issueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)))
 }
 
 func TestRenewedCredentialsAreInUseWhenTheTLSRootIsRetired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		federation := enrolMember(t)
-		testutil.Must(IssueCredentials("federation", "node", identity.RoleCA, "ca", nil))
+		testutil.Must(issueCredentials("federation", "node", identity.RoleCA, "ca", nil))
 		node := testutil.Must(identity.Load(identity.NewFiles("node")))
 		testutil.Must(federation.ReplaceTLSRoot(t.Context()))
 		require.NoError(t, federation.RenewMember(t.Context(), Exchange{ASN: 64500, RequestPath: "request.json", ResponsePath: "response.json"}))
 		previousCertificate := node.GetCertificate()
-		testutil.Must(IssueCredentials("federation", "node", identity.RoleCA, "ca", nil))
+		testutil.Must(issueCredentials("federation", "node", identity.RoleCA, "ca", nil))
 		require.NoError(t, federation.RetireTLSRoot(t.Context()))
 		require.NotEqual(t, previousCertificate, node.GetCertificate())
 	})
@@ -73,4 +73,8 @@ func TestInterruptedTLSRootRetirementCanBeRepeated(t *testing.T) {
 			require.ErrorContains(t, federation.RetireTLSRoot(t.Context()), "no replacement")
 		}
 	})
+}
+
+func issueCredentials(directory, outputDirectory string, role identity.Role, name string, hosts []string) (identity.Files, error) {
+	return IssueCredentials(directory, outputDirectory, identity.LeafRequest{Role: role, Name: name, Hosts: hosts})
 }

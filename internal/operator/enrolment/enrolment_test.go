@@ -41,7 +41,7 @@ func enrolMember(t *testing.T) *Federation {
 	require.NoError(t, err)
 	require.NoError(t,
 		errors.Join(certifyMember(t, federation, 64500, "request.json", "response.json"), InstallResponse("member", "response.json"),
-			getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)),
+			getError(issueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)),
 			os.WriteFile("member/ca.toml", []byte(caConfigText), 0o600)))
 	return federation
 }
@@ -73,9 +73,9 @@ func TestBadInputChangesNoFile(t *testing.T) {
 		"unknown member":         federation.RevokeMember(t.Context(), 64501),
 		"response of other keys": InstallResponse("other", "response.json"),
 		"unknown role":           getError(RevokeCredentials(t.Context(), "member", "ruoter", "r1")),
-		"replaces other holder":  getError(IssueCredentials("member", "member/tls", identity.RoleRouter, "r1", nil)),
-		"member issues replica":  getError(IssueCredentials("member", "new", identity.RoleRepo, "r1", nil)),
-		"issue before install":   getError(IssueCredentials("other", "new", identity.RoleRouter, "r1", nil)),
+		"replaces other holder":  getError(issueCredentials("member", "member/tls", identity.RoleRouter, "r1", nil)),
+		"member issues replica":  getError(issueCredentials("member", "new", identity.RoleRepo, "r1", nil)),
+		"issue before install":   getError(issueCredentials("other", "new", identity.RoleRouter, "r1", nil)),
 		"router without port":    EnrolRouter("member/ca.toml", ca.RouterConfig{Name: "r1", Address: "r1"}),
 		"unknown router":         DecommissionRouter(t.Context(), "member/ca.toml", "r1"),
 		"backup into used path":  BackUpCA("member/ca.toml", "federation"),
@@ -130,7 +130,7 @@ func FuzzParseDocument(f *testing.F) {
 func TestRenewalKeepsTheHostsOfAReplica(t *testing.T) {
 	enrolMember(t)
 	renewReplica := func(directory, outputDirectory string, hosts ...string) []string {
-		files, err := IssueCredentials(directory, outputDirectory, identity.RoleRepo, "repo1", hosts)
+		files, err := issueCredentials(directory, outputDirectory, identity.RoleRepo, "repo1", hosts)
 		require.NoError(t, err)
 		_, certifiedHosts, err := files.ReadHolder()
 		require.NoError(t, err)

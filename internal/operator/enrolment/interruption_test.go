@@ -44,9 +44,9 @@ func TestFailedInitCanBeRepeated(t *testing.T) {
 func TestFailedIssueCanBeRepeated(t *testing.T) {
 	enrolMember(t)
 	require.NoError(t, os.MkdirAll("r1/cert.pem", 0o700))
-	require.Error(t, getError(IssueCredentials("member", "r1", identity.RoleRouter, "r1", nil)))
+	require.Error(t, getError(issueCredentials("member", "r1", identity.RoleRouter, "r1", nil)))
 	require.NoError(t, os.Remove("r1/cert.pem"))
-	require.NoError(t, getError(IssueCredentials("member", "r1", identity.RoleRouter, "r1", nil)))
+	require.NoError(t, getError(issueCredentials("member", "r1", identity.RoleRouter, "r1", nil)))
 }
 
 func TestCertificationIsRepeatedOnlyForTheSameKeysAndResources(t *testing.T) {
