@@ -68,7 +68,8 @@ func runCache(ctx context.Context, configPath string, discardingSync DiscardingS
 	node.SendRenewal = renewal.SendToServers(node.Credentials, settings.Repository)
 	server = rtr.NewServer(rtr.ServerOptions{
 		Cycle: cycle, SessionID: sessionID, FirstSerial: rand.Uint32(), Credentials: node.Credentials, SessionLimit: sessionLimit,
-		OnReport: forwarder.Submit, OnRefreshRequest: func() { reader.requestRead() }, ForwardRenewal: node.SendRenewal, Logger: node.Logger,
+		OnReport: forwarder.Submit, OnDisconnect: forwarder.MarkDisconnected, OnRefreshRequest: func() { reader.requestRead() },
+		ForwardRenewal: node.SendRenewal, Logger: node.Logger,
 	})
 	records, err := openRevocationStore(filepath.Join(settings.DataDirectory.String(), revocationFileName))
 	if err != nil {

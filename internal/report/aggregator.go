@@ -43,6 +43,8 @@ type routerState struct {
 	// sessions is sorted by peerID. sessionsChangedAt is when the established ones last changed.
 	sessions          []session
 	sessionsChangedAt time.Time
+	// isDisconnected means that each cache which has forwarded report has seen its session end as it does with the router's process.
+	isDisconnected bool
 }
 
 // getDetails returns the zero value for unknown details.
@@ -62,6 +64,8 @@ type routerRecord struct {
 	detailsDigest   uint64
 	// caches are the last few that have forwarded its reports.
 	caches []*cacheRecord
+	// connectedCaches are those that have forwarded its latest report, and not the end of their session with it.
+	connectedCaches []*cacheRecord
 	// hasForeignPeer means that the router had a foreign BGPsec peer when it was last known to run.
 	hasForeignPeer bool
 	// foreignPeerHeldUntil keeps a hasForeignPeer from an earlier leader, which knew the sessions of the router's earlier processes.
@@ -222,6 +226,9 @@ func (a *Aggregator) addSummarizedReport(report api.RouterReport, summary answer
 	case previous.hasReported:
 		receivedAt = clock.SelectLater(receivedAt, previous.lastReportAt)
 	}
+	if !isSameReport(&report, &previous.report) {
+		record.connectedCaches, record.isDisconnected = record.connectedCaches[:0], false
+	}
 	report.Answers = normalizeAnswers(report.Answers)
 	slices.Sort(report.DegradedASNs)
 	summary.through = min(summary.through, a.probeVersion)
@@ -234,6 +241,10 @@ func (a *Aggregator) addSummarizedReport(report api.RouterReport, summary answer
 	}
 	a.isTopologyOutdated = a.isTopologyOutdated || hasNewSessions || !record.wasResponsive
 	a.areReportsOutdated = a.areReportsOutdated || previous.summary.through != summary.through || !hasSameContent(previous.report, report)
+}
+
+func isSameReport(x, y *api.RouterReport) bool {
+	return x.Incarnation == y.Incarnation && x.Sequence == y.Sequence
 }
 
 // sequenceFilter drops repeated and reordered messages of one sender. Incarnations have no order,

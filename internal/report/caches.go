@@ -78,6 +78,21 @@ func (r *routerRecord) addCache(cache *cacheRecord) {
 	}
 }
 
+// setConnection records whether the session on which cache received report has ended. Only the latest report counts,
+// so a cache that has failed before it does not make a killed router look connected.
+func (a *Aggregator) setConnection(record *routerRecord, cache *cacheRecord, report *api.RouterReport, isDisconnected bool) {
+	if !isSameReport(report, &record.report) {
+		return
+	}
+	record.connectedCaches = slices.DeleteFunc(record.connectedCaches, func(other *cacheRecord) bool { return other == cache })
+	if !isDisconnected && len(record.connectedCaches) < maxCachesPerNetwork {
+		record.connectedCaches = append(record.connectedCaches, cache)
+	}
+	if isDisconnected = len(record.connectedCaches) == 0; isDisconnected != record.isDisconnected {
+		record.isDisconnected, a.isTopologyOutdated = isDisconnected, true
+	}
+}
+
 // countLiveCaches counts the caches that have forwarded reports of the router and still send heartbeats.
 // Its timeout is shorter than that of a router, whose last report may precede its cache's last heartbeat.
 func (a *Aggregator) countLiveCaches(record *routerRecord, now time.Time) (count int) {

@@ -61,6 +61,8 @@ type forwardedReport struct {
 	reporterID uint64
 	receivedAt time.Time
 	isSent     bool
+	// isDisconnected is set by MarkDisconnected.
+	isDisconnected bool
 	// detailsDigest is computeDetailsDigest, and areDetailsSent is isSent for the details, which outlast many reports.
 	detailsDigest  uint64
 	areDetailsSent bool
@@ -100,7 +102,7 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 	} else {
 		entry.detailsDigest = computeDetailsDigest(report.Details)
 	}
-	if previous == nil || !hasSameContent(previous.report, entry.report) {
+	if previous == nil || previous.isDisconnected || !hasSameContent(previous.report, entry.report) {
 		notify.Send(f.changed)
 	} else {
 		entry.through, entry.listed, entry.summarizedAt = previous.through, previous.listed, previous.summarizedAt
@@ -109,6 +111,17 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 		f.pacer.Expedite()
 	}
 	f.reports[id] = entry
+}
+
+// MarkDisconnected tells the leader that report was the last one of a router whose process seems to have ended.
+// It does nothing if another report has followed, and does not block.
+func (f *Forwarder) MarkDisconnected(report api.RouterReport) {
+	f.reportsMutex.Lock()
+	defer f.reportsMutex.Unlock()
+	if entry := f.reports[routerID{report.ASN, report.Router}]; entry != nil && isSameReport(&entry.report, &report) {
+		entry.isDisconnected, entry.isSent = true, false
+		notify.Send(f.changed)
+	}
 }
 
 func hasSameContent(x, y api.RouterReport) bool {
@@ -215,6 +228,7 @@ func (f *Forwarder) collectBatch() ([]packedReport, knownProbes) {
 			entry.areDetailsSent = true
 			packed := packReport(report)
 			packed.Through, packed.Age, packed.DetailsDigest = entry.through, age, entry.detailsDigest
+			packed.IsDisconnected = entry.isDisconnected
 			batch = append(batch, packed)
 			byteCount += packed.computeSizeBound()
 		}

@@ -57,6 +57,15 @@ func (f *islandFixture) sendReport(name string, peers ...string) {
 	f.AddReport(buildSessionReport(name, f.sequence, peers...), f.now)
 }
 
+// setCacheSession is a cache's forwarding of the router's latest report.
+func (f *islandFixture) setCacheSession(name, cacheName string, isDisconnected bool) {
+	record := f.routers[routerID{64501, name}]
+	cache := f.recordHeartbeat(identity.Identity{ASN: 64501, Name: cacheName}, &cacheRequest{}, f.now)
+	f.setConnection(record, cache, &record.report, isDisconnected)
+}
+
+func (f *islandFixture) killRouter(name string) { f.setCacheSession(name, "cache", true) }
+
 func (f *islandFixture) getStageEvidence() api.GateEvidence {
 	return f.EvaluateGate(64501, api.GateQuery{Router: "a", Position: testPosition, Silent: api.SilentAwaited}, f.now)
 }
@@ -91,10 +100,11 @@ func TestKilledRouterLeavesTheIslandWithItsLastSessionAndStillLinksItsPeers(t *t
 	f.sendReport("a", "b")
 	f.sendReport("b", "a", "c")
 	f.sendReport("c", "b")
+	f.killRouter("b")
 	f.sendReport("a")
 	assert.Equal(t, "a b c", f.listAwaited())
 	f.sendReport("c", "b:retained")
-	assert.Equal(t, "a b c", f.listAwaited(), "b may yet report a reset of both sessions")
+	assert.Equal(t, "a b c", f.listAwaited(), "b may yet report a reset of all its connections")
 	f.now = f.now.Add(maxReportSkew)
 	assert.Equal(t, "a c", f.listAwaited())
 
@@ -104,6 +114,43 @@ func TestKilledRouterLeavesTheIslandWithItsLastSessionAndStillLinksItsPeers(t *t
 	assert.Equal(t, "a c", f.listAwaited(), "c retains the routes for longer than a lists the session")
 	f.sendReport("c", "d")
 	f.sendReport("d", "c")
+	assert.Equal(t, "a", f.listAwaited())
+}
+
+func TestRouterWithAClosedSessionIsAwaitedUntilItsCachesHaveLostIt(t *testing.T) {
+	for _, reportedPeers := range [][]string{{"a"}, nil} { // The report of the session's start can be late too.
+		f := newIslandFixture()
+		f.sendReport("b")
+		f.setCacheSession("b", "failed", false)
+		f.sendReport("b", reportedPeers...)
+		f.setCacheSession("b", "first", false)
+		f.setCacheSession("b", "second", false)
+		f.sendReport("a", "b")
+		f.sendReport("a")
+		f.now = f.now.Add(f.cycle.SessionLinger())
+		f.sendReport("a")
+		assert.Equal(t, "a b", f.listAwaited(), "b has missed its heartbeats, but may retain routes")
+		f.setCacheSession("b", "first", true)
+		assert.Equal(t, "a b", f.listAwaited())
+		f.setCacheSession("b", "second", true)
+		assert.Equal(t, "a", f.listAwaited())
+		f.setCacheSession("b", "first", false)
+		assert.Equal(t, "a b", f.listAwaited(), "b has reconnected")
+		f.now = f.now.Add(time.Second)
+		f.sendReport("a")
+		assert.Equal(t, "a", f.listAwaited(), "the session has lingered out")
+	}
+}
+
+func TestRestartOfAPeerDoesNotReviveARouterThatHasTimedOut(t *testing.T) {
+	f := newIslandFixture()
+	f.sendReport("b", "a")
+	f.sendReport("a", "b")
+	f.now = f.now.Add(maxReportSkew)
+	f.sendReport("a", "b:timed-out")
+	restarted := buildSessionReport("a", 1)
+	restarted.Incarnation++
+	f.AddReport(restarted, f.now)
 	assert.Equal(t, "a", f.listAwaited())
 }
 
@@ -389,7 +436,9 @@ func TestSessionResetDoesNotRemoveADegradedRouterFromTheStageGate(t *testing.T) 
 		f.now = f.now.Add(time.Second)
 		f.sendReport("a")
 		f.now = f.now.Add(maxReportSkew)
-		assert.Equal(t, expected, f.listAwaited(), "after the peer's report")
+		assert.Equal(t, "a b", f.listAwaited(), "after the peer's report")
+		f.killRouter("b")
+		assert.Equal(t, expected, f.listAwaited(), "after the end of its session with its cache")
 		sendDegradedReport()
 		assert.Equal(t, expected, f.listAwaited(), "after its own report")
 		assert.Equal(t, 1, f.EvaluateGate(64501, api.GateQuery{Router: "a", Probe: testProbe}, f.now).BlockingRouterCount, "the drain")
@@ -418,6 +467,7 @@ func TestNewLeaderAwaitsACutOffRouterWhoseSessionHasJustEnded(t *testing.T) {
 		} {
 			f := newIslandFixture()
 			f.sendReport("b", "a")
+			f.killRouter("b")
 			f.now = f.now.Add(silence + time.Second)
 			report := buildSessionReport("a", 1)
 			report.Details = &details

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -59,7 +60,8 @@ type modelEnd struct {
 	hasSentOldKey, hasTimedOut bool
 	// unconsumedCount counts the updates that the peer has not consumed, and unconsumedOldCount those under the old key.
 	unconsumedCount, unconsumedOldCount int
-	lastArrival, endedAt                time.Time
+	// endReportedAt is when the report of the end at endedAt reaches the router's cache, at the latest.
+	lastArrival, endedAt, endReportedAt time.Time
 }
 
 type modelRouter struct {
@@ -118,15 +120,29 @@ func (m *fabricModel) connectLink(link *modelLink) {
 	m.markIsland()
 }
 
-// failLink lets each end notice the failure at once or at its hold timer.
-func (m *fabricModel) failLink(link *modelLink) {
+// drawNotice lets an end notice a failure at once or within its hold time. A late notice without graceful restart is a timeout.
+func (m *fabricModel) drawNotice() (isGraceful bool, delay time.Duration) {
+	return m.random.IntN(3) > 0, time.Duration(m.random.IntN(2)) * m.drawDuration(modelHoldTime)
+}
+
+// resetSessions closes all sessions of router under graceful restart, for duration.
+func (m *fabricModel) resetSessions(router *modelRouter, duration time.Duration) {
+	for _, end := range router.ends {
+		if session := end.session; session != nil {
+			m.failLink(session.link, func() (bool, time.Duration) { return true, 0 })
+			m.schedule(duration, func() { m.connectLink(session.link) })
+		}
+	}
+}
+
+func (m *fabricModel) failLink(link *modelLink, drawNotice func() (isGraceful bool, delay time.Duration)) {
 	session := link.session
 	if session == nil || session.hasFailed {
 		return
 	}
 	session.hasFailed = true
 	for _, end := range link.ends {
-		isGraceful, delay := m.random.IntN(3) > 0, time.Duration(m.random.IntN(2))*m.drawDuration(modelHoldTime)
+		isGraceful, delay := drawNotice()
 		m.schedule(cmp.Or(m.failureDelay, delay), func() {
 			if end.session == session {
 				end.hasTimedOut = !isGraceful && delay > 0
@@ -145,6 +161,7 @@ func (m *fabricModel) endSession(end *modelEnd, isGraceful bool) {
 	}
 	endedAt := m.now
 	end.session, end.endedAt, end.isRetaining = nil, endedAt, isGraceful && end.received != nil
+	end.endReportedAt = clock.SelectLater(endedAt.Add(modelMessageDelay), end.router.cache.lastArrival)
 	if !end.isRetaining {
 		end.received = nil
 	}
@@ -157,11 +174,18 @@ func (m *fabricModel) endSession(end *modelEnd, isGraceful bool) {
 	})
 }
 
+// stopRouter either kills the router, which closes its connections, or fails its host, so that its sessions time out.
 func (m *fabricModel) stopRouter(router *modelRouter) {
 	router.isDown, m.hasRouterStopped = true, true
+	drawNotice := m.drawNotice
+	if m.random.IntN(3) == 0 {
+		drawNotice = func() (bool, time.Duration) { return false, 1 + m.drawDuration(modelHoldTime-1) }
+	} else if !router.isCutOff {
+		m.closeCacheSession(router)
+	}
 	for _, end := range router.ends {
 		if end.session != nil {
-			m.failLink(end.session.link)
+			m.failLink(end.session.link, drawNotice)
 		}
 		*end = modelEnd{router: router, peer: end.peer}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 )
@@ -25,7 +26,8 @@ var (
 const modelMessageDelay = 200 * time.Millisecond
 
 // TestIslandGatesOnModel runs the real aggregator, probe feed and summaries through a rollover, while sessions and routers fail
-// and return, routers and caches are cut off, and the leader changes. See checkSwitch and checkRevocation for the invariants.
+// and return, reports are late, routers and caches are cut off, and the leader changes.
+// See checkSwitch and checkRevocation for the invariants.
 func TestIslandGatesOnModel(t *testing.T) {
 	var completeCount, strictCount int
 	forEachSeed(t, func(m *fabricModel) {
@@ -137,8 +139,8 @@ type modelCache struct {
 	known     knownProbes
 	entry     *forwardedReport
 	isPolling bool
-	// lastArrival keeps the router's reports in order.
-	lastArrival time.Time
+	// lastArrival keeps the router's reports in order, and lastForwarding the cache's requests.
+	lastArrival, lastForwarding time.Time
 }
 
 // fabricModel is one seeded schedule. Router 0 is the signer.
@@ -253,11 +255,16 @@ func (m *fabricModel) injectFault(routers []*modelRouter, links []*modelLink) {
 func (m *fabricModel) injectRouterFault(routers []*modelRouter, links []*modelLink) {
 	router, link := routers[m.random.IntN(len(routers))], links[m.random.IntN(len(links))]
 	duration := m.drawDuration([]time.Duration{5 * time.Second, time.Minute, 10 * time.Minute}[m.random.IntN(3)])
-	switch choice := m.random.IntN(8); {
+	switch choice := m.random.IntN(10); {
+	case choice > 7:
+		m.delayReports(router, duration)
+		if choice == 9 {
+			m.schedule(m.drawDuration(time.Second), func() { m.resetSessions(router, m.drawDuration(2*duration)) })
+		}
 	case choice < 2:
 		m.connectLink(link)
 	case choice < 4:
-		m.failLink(link)
+		m.failLink(link, m.drawNotice)
 		m.schedule(duration, func() { m.connectLink(link) })
 	case choice < 7 && !router.isDown:
 		m.stopRouter(router)
@@ -269,6 +276,11 @@ func (m *fabricModel) injectRouterFault(routers []*modelRouter, links []*modelLi
 			m.deliverProbes(router)
 		})
 	}
+}
+
+// delayReports holds the router's reports back for at most half the hold time. Its connection to its cache stays open.
+func (m *fabricModel) delayReports(router *modelRouter, duration time.Duration) {
+	router.cache.lastArrival = clock.SelectLater(router.cache.lastArrival, m.now.Add(min(duration, modelHoldTime/2)))
 }
 
 func (m *fabricModel) electLeader() {
@@ -297,17 +309,31 @@ func (m *fabricModel) sendReport(router *modelRouter, isHeartbeat bool) {
 	router.sequence++
 	report.Sequence = router.sequence
 	router.lastReport = report
+	m.sendToCache(router, func() {
+		report.Answers = normalizeAnswers(slices.Clone(report.Answers))
+		router.cache.entry = &forwardedReport{report: report, reporterID: router.getReporterID(), receivedAt: m.now}
+		m.forwardReport(router)
+	})
 	for _, end := range router.ends {
 		if session := end.session; session != nil && !session.isVisible {
-			m.schedule(4*modelMessageDelay, func() { session.isVisible = true })
+			m.schedule(router.cache.lastArrival.Sub(m.now)+3*modelMessageDelay, func() { session.isVisible = true })
 		}
 	}
+}
+
+func (m *fabricModel) sendToCache(router *modelRouter, deliver func()) {
 	cache := router.cache
 	cache.lastArrival = m.now.Add(max(m.drawDuration(modelMessageDelay), cache.lastArrival.Sub(m.now)))
-	m.schedule(cache.lastArrival.Sub(m.now), func() {
-		report.Answers = normalizeAnswers(slices.Clone(report.Answers))
-		cache.entry = &forwardedReport{report: report, reporterID: router.getReporterID(), receivedAt: m.now}
-		m.forwardReport(router)
+	m.schedule(cache.lastArrival.Sub(m.now), deliver)
+}
+
+// closeCacheSession follows the end of the router's process.
+func (m *fabricModel) closeCacheSession(router *modelRouter) {
+	m.sendToCache(router, func() {
+		if entry := router.cache.entry; entry != nil {
+			entry.isDisconnected = true
+			m.forwardReport(router)
+		}
 	})
 }
 
@@ -318,12 +344,16 @@ func (m *fabricModel) forwardReport(router *modelRouter) {
 	entry.isSent = true
 	report, summary, age := entry.report, answerSummary{entry.through, version.Number}, m.now.Sub(entry.receivedAt)
 	report.Answers = slices.Clone(entry.listed)
-	m.sendMessage(func() {
+	isDisconnected := entry.isDisconnected
+	cache.lastForwarding = m.now.Add(max(m.drawDuration(modelMessageDelay), cache.lastForwarding.Sub(m.now)))
+	m.schedule(cache.lastForwarding.Sub(m.now), func() {
 		if version.Generation != m.history.version.Generation {
 			summary = answerSummary{}
 		}
 		m.leader.addSummarizedReport(report, summary, m.now.Add(-age))
-		m.leader.routers[router.id].addCache(m.leader.recordHeartbeat(cache.identity, &cacheRequest{}, m.now))
+		record, sender := m.leader.routers[router.id], m.leader.recordHeartbeat(cache.identity, &cacheRequest{}, m.now)
+		record.addCache(sender)
+		m.leader.setConnection(record, sender, &report, isDisconnected)
 		if !m.publishProbes() && m.leader.getAssignment(cache.identity).digest != cache.known.assignmentDigest {
 			m.pollProbes(router)
 		}
@@ -463,8 +493,8 @@ func (m *fabricModel) checkRevocation() {
 			m.check(!route.isIntact(), "%s has a route under the old key", router.id.name)
 			isHidden := slices.ContainsFunc(m.routers, func(other *modelRouter) bool { return m.mayLookDead(other) && route.crosses(other) })
 			m.check(!isStrict || isHidden || !router.wasInIsland, "%s has a route under the old key from a failed session", router.id.name)
-			isInformed := isStrict && router.wasInIsland && !m.hasSessionTimedOut && !m.mayLookDead(router)
-			m.check(!isInformed, "%s reports, and has a route under the old key from behind a closed session", router.id.name)
+			isInformed := isStrict && router.wasInIsland && !m.hasSessionTimedOut && !router.wasCutOff
+			m.check(!isInformed, "%s reports, however late, and has a route under the old key from behind a closed session", router.id.name)
 		}
 	}
 }
@@ -472,6 +502,6 @@ func (m *fabricModel) checkRevocation() {
 // mayLookDead is true for a router that was cut off, or that has not reported a session's failure which its peer may have noticed.
 func (m *fabricModel) mayLookDead(router *modelRouter) bool {
 	return router.wasCutOff || slices.ContainsFunc(router.ends, func(end *modelEnd) bool {
-		return end.session != nil && end.session.hasFailed || m.now.Sub(end.endedAt) < 4*modelMessageDelay
+		return end.session != nil && end.session.hasFailed || m.now.Sub(end.endReportedAt) < 3*modelMessageDelay
 	})
 }

@@ -276,6 +276,7 @@ func (s *Server) addReports(caller identity.Identity, request *cacheRequest) (in
 			if record := s.aggregator.routers[id]; record != nil {
 				record.digestedDetails, record.detailsDigest = report.Details, digest
 				record.addCache(cache)
+				s.aggregator.setConnection(record, cache, &report, batch[index].IsDisconnected)
 			}
 		}
 		s.notifyGateWaiters(now)

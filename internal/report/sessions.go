@@ -30,7 +30,7 @@ type session struct {
 	isRelay bool
 	// hasTimedOut means that the path to the peer has failed. See api.RouterDetails.TimedOutPeerIDs.
 	hasTimedOut bool
-	// claimedAt is when the router first reported an established session.
+	// claimedAt is when the router first reported the session as established.
 	claimedAt time.Time
 	// lastClaimedAt is when the router last reported as established a session that has ended since, and endedAt
 	// when it first did not. Both are zero if it has never reported the session as established to this leader.
@@ -96,7 +96,8 @@ func (s *routerState) updateSessions(previous *routerState, linger time.Duration
 	for index := range s.sessions {
 		entry := &s.sessions[index]
 		if earlier := findSession(previous.sessions, entry.peerID); earlier != nil && entry.state != sessionEstablished {
-			entry.lastClaimedAt, entry.endedAt = previous.getLastClaimTime(earlier), earlier.endedAt
+			entry.claimedAt, entry.lastClaimedAt, entry.endedAt = earlier.claimedAt, previous.getLastClaimTime(earlier), earlier.endedAt
+			entry.hasTimedOut = earlier.hasTimedOut && entry.state == sessionEnded // A restart makes the router forget that.
 			if earlier.state == sessionEstablished {
 				entry.endedAt = now
 			}

@@ -40,9 +40,11 @@ type vertex struct {
 	// isCutOff means that such a router lists a session with it, even an ended one, and that it has run without reports or
 	// without a fresh view. The relay has then failed to give it keys, so it would return from a session reset without them.
 	// A router that has not reported to this leader may have.
-	isCutOff       bool
-	hasForeignPeer bool
-	role           role
+	isCutOff bool
+	// isReset means that such a router has seen the close of a session whose end it has not reported, and hasTimedOut the timeout of one.
+	isReset, hasTimedOut bool
+	hasForeignPeer       bool
+	role                 role
 	// claimants holds the reporting routers that list a session with it which it does not list.
 	claimants []*vertex
 	// cluster is nil for a responsive router.
@@ -58,7 +60,8 @@ type vertex struct {
 // cluster is a set of unresponsive routers whose last reports link them. Either all may be running, or all have stopped.
 type cluster struct {
 	vertices []*vertex
-	// isRunning means that a responsive router has a session with one of them, that one is cut off, or that one had a peer which cannot tell.
+	// isRunning means that a responsive router has a session with one of them, that one is cut off or may be retaining routes,
+	// or that one had a peer which cannot tell.
 	isRunning bool
 }
 
@@ -97,7 +100,8 @@ func (a *Aggregator) buildTopology(now time.Time) *topology {
 		t.byID[record.reporterID] = v
 	}
 	for _, step := range []func(*vertex){
-		t.checkLiveness, t.addToSite, t.checkSite, t.checkForeignPeers, t.joinCluster, t.addToCluster, t.markPeers, t.assignRole,
+		t.checkLiveness, t.addToSite, t.checkSite, t.checkForeignPeers, t.joinCluster, t.addToCluster, t.markPeers,
+		t.checkReset, t.assignRole,
 	} {
 		for index := range t.vertices {
 			step(&t.vertices[index])
@@ -147,8 +151,8 @@ func (t *topology) forEachLinkedRouter(v *vertex, visit func(*vertex)) {
 	}
 }
 
-// checkLiveness tells a timeout from a closed connection. The latter may be a reset: a router that runs reports it at once,
-// and retains the session's routes. It says nothing of the routers behind it, which report for themselves.
+// checkLiveness tells a timeout from a closed connection. The latter says nothing of the routers behind it, which report for
+// themselves. A router whose connections to its caches were reset too gets the report skew to open new ones. See checkReset.
 func (t *topology) checkLiveness(v *vertex) {
 	if !v.isReporting() {
 		return
@@ -280,8 +284,12 @@ func (t *topology) markPeers(v *vertex) {
 			continue
 		}
 		linkVertices(v, peer)
-		if findSession(peer.sessions, v.record.reporterID) == nil {
+		claim := findSession(peer.sessions, v.record.reporterID)
+		if claim == nil {
 			peer.claimants = append(peer.claimants, v)
+		}
+		if entry.state != sessionEstablished && (claim == nil || claim.state == sessionEstablished || entry.claimedAt.After(peer.lastReportAt)) {
+			peer.isReset, peer.hasTimedOut = peer.isReset || !entry.hasTimedOut, peer.hasTimedOut || entry.hasTimedOut
 		}
 		peer.isClaimed = peer.isClaimed || entry.state == sessionEstablished
 		peer.isRetained = peer.isRetained || entry.state == sessionRetained
@@ -290,6 +298,15 @@ func (t *topology) markPeers(v *vertex) {
 		if peer.cluster != nil && (entry.state == sessionEstablished && v.isResponsive || peer.isCutOff) {
 			peer.cluster.isRunning = true
 		}
+	}
+}
+
+// checkReset keeps a router in its island while it may be retaining the routes of a closed session, however late it reports that.
+// Only its caches can tell a reset from the end of its process. After a timeout at another peer, its heartbeats bound the wait.
+func (t *topology) checkReset(v *vertex) {
+	v.isReset = v.isReset && !v.isDisconnected && (!v.hasTimedOut || !v.isOverdue)
+	if v.isReset && v.cluster != nil {
+		v.cluster.isRunning = true
 	}
 }
 
@@ -318,7 +335,7 @@ func (t *topology) assignRole(v *vertex) {
 	}
 	switch {
 	case !v.record.isEnrolled:
-	case v.isResponsive && (hasRoutes || v.isClaimed || v.isCutOff || v.hasForeignPeer), !v.isResponsive && v.cluster.isRunning:
+	case v.isResponsive && (hasRoutes || v.isClaimed || v.isReset || v.isCutOff || v.hasForeignPeer), !v.isResponsive && v.cluster.isRunning:
 		v.role = roleMember
 	case !v.isResponsive && lacksRelay && !v.isExempt:
 		v.role = roleDormant

@@ -116,6 +116,8 @@ type packedReport struct {
 	DetailsDigest uint64 `json:"details_digest,omitempty"`
 	// Age is the time since the cache received the report.
 	Age time.Duration `json:"age_ns,omitempty"`
+	// IsDisconnected is the result of Forwarder.MarkDisconnected. A cache of release 0.3 never sets it.
+	IsDisconnected bool `json:"disconnected,omitempty"`
 }
 
 // GateRequest lists every gate that a CA waits for. Its probes replace that CA's earlier ones.
@@ -303,7 +305,7 @@ func unpackRecords[T any](field string, data []byte, recordSize int, unpack func
 
 // computeSizeBound returns an upper bound of the report's size in JSON.
 func (r packedReport) computeSizeBound() int {
-	size := 440 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers) + 2*len(r.PackedUnanswered)
+	size := 460 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers) + 2*len(r.PackedUnanswered)
 	if r.Details != nil {
 		size += (3+len(r.Details.StalledPeers))*(100+6*api.MaxReportedPeerNameLength) + 23*(countPeers(r.Details)+len(r.Details.TimedOutPeerIDs))
 	}

@@ -191,6 +191,7 @@ func (c *Client) runSession(ctx context.Context, version uint8) error {
 	}
 	err = session.markUnansweredQuery(session.pollCache())
 	_ = session.sendErrorReport(session.version, err) // The session ends in either case.
+	session.announceTimeout(err)
 	cancel(err)
 	return context.Cause(ctx)
 }

@@ -207,7 +207,7 @@ func (s *clientSession) sendReports(ctx context.Context, version uint8) error {
 					return err
 				}
 			}
-			output.addReport(&report, sentAnswers)
+			output.addReport(&report, sentAnswers, s.client.getReportFlags())
 			if err := s.flushOutput(&output); err != nil {
 				return err
 			}

@@ -162,7 +162,7 @@ func TestReportForAnotherMemberIsRefused(t *testing.T) {
 		tlsConfig := federation.IssueCredentials(asn, role, "sender").NewClientConfig(identity.AcceptAny)
 		tlsConfig.NextProtos = []string{ExtensionProtocol}
 		sender := dialServer(t, address, 1, tlsConfig)
-		sender.addReport(&api.RouterReport{ASN: 3, Router: "other"}, nil)
+		sender.addReport(&api.RouterReport{ASN: 3, Router: "other"}, nil, 0)
 		return sender
 	}
 	sendReport(2, identity.RoleRouter).expectError(CodeInvalidRequest)

@@ -171,8 +171,8 @@ func parseProbes(message pdu, before []api.Probe) ([]api.Probe, error) {
 
 // addReport encodes the report's sorted answers as a difference from previousAnswers. The ASN and
 // the router name are not encoded: the cache takes them from the TLS certificate.
-func (e *encoder) addReport(report *api.RouterReport, previousAnswers []api.ProbeAnswer) {
-	defer e.endPDU(e.beginPDU(typeReport, 0))
+func (e *encoder) addReport(report *api.RouterReport, previousAnswers []api.ProbeAnswer, flags uint16) {
+	defer e.endPDU(e.beginPDU(typeReport, flags))
 	e.addUint64(report.Incarnation)
 	e.addUint64(report.Sequence)
 	e.addPosition(report.Position)

@@ -111,7 +111,7 @@ func FuzzServerSession(f *testing.F) {
 func FuzzReport(f *testing.F) {
 	output := encoder{version: 1}
 	output.addReport(&api.RouterReport{DegradedASNs: []uint32{1},
-		Answers: []api.ProbeAnswer{{ProbeRound: 1}, {ProbeRound: 2, RouteCount: 3}}}, nil)
+		Answers: []api.ProbeAnswer{{ProbeRound: 1}, {ProbeRound: 2, RouteCount: 3}}}, nil, 0)
 	f.Add(output.buffer[headerLength:])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		expected, err := parseReport(slices.Concat(make([]byte, headerLength), body), nil)
@@ -119,7 +119,7 @@ func FuzzReport(f *testing.F) {
 			return
 		}
 		output := encoder{version: 1}
-		output.addReport(&expected, nil)
+		output.addReport(&expected, nil, 0)
 		if actual, err := parseReport(output.buffer, nil); err != nil || fmt.Sprint(actual) != fmt.Sprint(expected) {
 			t.Errorf("round trip gives %+v, %v; expected %+v", actual, err, expected)
 		}

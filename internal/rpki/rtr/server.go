@@ -44,6 +44,8 @@ type ServerOptions struct {
 	// Both are optional, are called concurrently and must not block.
 	OnReport         func(api.RouterReport)
 	OnRefreshRequest func()
+	// OnDisconnect, likewise, receives the last report of a router whose process seems to have ended. See disconnect.go.
+	OnDisconnect func(api.RouterReport)
 	// ForwardRenewal, if set, passes on the verified requests of RenewalProtocol.
 	ForwardRenewal func(context.Context, identity.RenewalRequest) (api.RenewalAnswer, error)
 	Logger         *slog.Logger
@@ -198,12 +200,16 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, tlsConfig
 	s.sessions[session] = struct{}{}
 	s.mutex.Unlock()
 	group.Go(func() {
-		defer cancel()
-		session.runNotifier(ctx)
+		if !isClosedByPeer(session.runNotifier(ctx)) { // Otherwise handleRequests reads the router's last PDUs.
+			cancel()
+		}
 	})
 	err = session.handleRequests()
 	s.mutex.Lock()
 	delete(s.sessions, session)
+	if isClosedByPeer(err) {
+		s.notifyDisconnect(session)
+	}
 	s.mutex.Unlock()
 	if _, ok := errors.AsType[*Error](err); ok {
 		_ = session.sendErrorReport(session.version, err) // The session ends in either case.

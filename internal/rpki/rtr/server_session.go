@@ -42,6 +42,8 @@ type serverSession struct {
 	// notifiedAt is the clock.Now of the Serial Notify that no query has followed, or 0.
 	notifiedAt    atomic.Int64
 	hasServedKeys atomic.Bool
+	// directReport is the latest report, or nil if the session is relayed.
+	directReport atomic.Pointer[api.RouterReport]
 
 	mutex        sync.Mutex // held while writing; protects the fields below
 	version      uint8
@@ -123,7 +125,7 @@ func (s *serverSession) handleRequests() error {
 		default:
 			err = newError(CodeInvalidRequest, "PDU type %d is not a request", message.getType())
 		}
-		if err != nil {
+		if err != nil && !isClosedByPeer(err) { // After a failed write, the remaining input may hold an Error Report.
 			return err
 		}
 	}
@@ -147,6 +149,9 @@ func (s *serverSession) handleReport(message pdu) error {
 	report.ASN, report.Router = peer.ASN, peer.Name
 	report.Details = s.details
 	s.answers = report.Answers
+	if message.getField()&relayedReportBit == 0 {
+		s.directReport.Store(&report)
+	}
 	if callback := s.server.options.OnReport; callback != nil {
 		callback(report)
 	}
@@ -291,14 +296,14 @@ func (s *serverSession) flushFullOutput(output *encoder) error {
 }
 
 // runNotifier sends the PDUs that answer no query, until ctx ends or a write fails.
-func (s *serverSession) runNotifier(ctx context.Context) {
+func (s *serverSession) runNotifier(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
-			return
+			return ctx.Err()
 		case <-s.wakeup:
-			if s.sendNotifications() != nil {
-				return
+			if err := s.sendNotifications(); err != nil {
+				return err
 			}
 		}
 	}
