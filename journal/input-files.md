@@ -51,6 +51,19 @@ The last row is the cost: a valid file is parsed twice.
 Only the topology reader ended a line at a lone CR. In the other lists a leading comment then
 extended over the whole file. That reader is now `config.ScanLines`, for every list.
 
+## Files of joining, hosting, key stores, ASPA and peer groups
+
+Nine samples were saved in 176 ways that editors and other systems produce, and read by the commands on a running federation: a token, `servers`, a hosting process's
+configuration, `member.toml`, a CA's file with `[[aspa]]`, a router's with `include`, an included file with a `[[peer_group]]`, a key reference and a PIN.
+
+| Finding | Change |
+|---|---|
+| `signature_format = "PACKED"` passed `config check`, although it selects no packed signatures. The decoder skips `UnmarshalText` for a type of the string kind. | The loader calls it for every such type. |
+| A line of spaces after a PIN became part of it, and cost one of the token's attempts. | Only the first line is read. A PIN can contain spaces, so those on that line stay, and the error says so. |
+| By reading the code: `join -` refused UTF-16. | It uses the decoder of files. |
+
+Every other variant gave the same values, or an error with its cause.
+
 ## Check against v0.1.0
 
 On real processes, v0.1.0 refuses a dump with a static route and CAIDA rows with AS 23456, and exits

@@ -30,7 +30,12 @@ func OpenText(path string) (io.ReadCloser, error) {
 	return struct {
 		io.Reader
 		io.Closer
-	}{transform.NewReader(file, unicode.BOMOverride(transform.Nop)), file}, nil
+	}{DecodeText(file), file}, nil
+}
+
+// DecodeText is OpenText for a stream, such as standard input.
+func DecodeText(input io.Reader) io.Reader {
+	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 }
 
 // ReadText reads a file through OpenText and refuses one above maxBytes.

@@ -1,7 +1,9 @@
 package config
 
 import (
+	"encoding"
 	"errors"
+	"fmt"
 	"reflect"
 	"strconv"
 	"strings"
@@ -36,6 +38,12 @@ func checkValue(field reflect.StructField, value *unstable.Node) error {
 	case unstable.String:
 		if strings.TrimSpace(text) == "" {
 			return errEmptyValue
+		}
+		// The decoder assigns a type of the string kind without calling its UnmarshalText.
+		if parser, hasParser := reflect.New(field.Type).Interface().(encoding.TextUnmarshaler); hasParser && field.Type.Kind() == reflect.String {
+			if err := parser.UnmarshalText(value.Data); err != nil {
+				return fmt.Errorf("is refused: %w", err)
+			}
 		}
 		if field.Type == reflect.TypeFor[Duration]() {
 			duration, err := time.ParseDuration(text)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/model"
 )
 
 type optionalSettings struct {
@@ -29,6 +31,15 @@ func TestValueThatWouldCountAsAbsentIsRefused(t *testing.T) {
 		assert.ErrorContains(t, Load(writeTestFile(t, "\n"+text), &optionalSettings{}), expected)
 	}
 	require.NoError(t, Load(writeTestFile(t, "count = 0\ntimeout = '0s'\ndenied = []"), &optionalSettings{}))
+}
+
+func TestStringTypeIsCheckedByItsParser(t *testing.T) {
+	var settings struct {
+		Format model.SignatureFormat `toml:"format"`
+	}
+	require.ErrorContains(t, Load(writeTestFile(t, "\nformat = 'PACKED'"), &settings), `:2: format is refused: signature format "PACKED"`)
+	require.NoError(t, Load(writeTestFile(t, "format = 'packed'"), &settings))
+	require.Equal(t, model.FormatPacked, settings.Format)
 }
 
 func TestValidationErrorsHaveTheLineOfTheirSetting(t *testing.T) {

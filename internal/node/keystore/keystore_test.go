@@ -127,7 +127,7 @@ func TestTokenNamesAWrongPINOrLabel(t *testing.T) {
 	require.ErrorContains(t, err, "the PIN is wrong in "+server.PINFile)
 	assert.Equal(t, []byte("000000"), testutil.Must(getStore(server.URI)).device.(*token).rejectedPIN)
 
-	require.NoError(t, os.WriteFile(server.PINFile, []byte("\ufeff123456\r\n"), 0o600))
+	require.NoError(t, os.WriteFile(server.PINFile, []byte("\ufeff123456\r\n \r\n"), 0o600))
 	missing, err := FindKey(server.URI, "missing", P256)
 	require.NoError(t, err)
 	assert.Nil(t, missing)

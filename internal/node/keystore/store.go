@@ -120,20 +120,25 @@ func runOperation[T any](s *store, timeout time.Duration, operation func() (T, e
 // errWrongPIN is not retried with the same PIN, because a device locks after a few attempts.
 var errWrongPIN = errors.New("the PIN is wrong")
 
-// readPIN returns the content of path without its line ending. It refuses rejected, the last wrong PIN.
+// readPIN returns the first line of path, in which spaces count. It refuses rejected, the last wrong PIN.
 func readPIN(path string, rejected []byte) ([]byte, error) {
 	text, err := config.ReadText(path, maxPINBytes)
 	if err != nil {
 		return nil, err
 	}
-	pin := bytes.TrimRight(text, "\r\n")
+	pin, _, _ := bytes.Cut(text, []byte("\n"))
+	pin = bytes.TrimRight(pin, "\r")
 	if len(pin) == 0 {
-		return nil, fmt.Errorf("the PIN file %s is empty", path)
+		return nil, fmt.Errorf("the first line of the PIN file %s is empty", path)
 	}
 	if bytes.Equal(pin, rejected) {
-		return nil, fmt.Errorf("%w in %s", errWrongPIN, path)
+		return nil, newWrongPINError(path)
 	}
 	return pin, nil
+}
+
+func newWrongPINError(path string) error {
+	return fmt.Errorf("%w in %s: expected it alone on the first line, where spaces count", errWrongPIN, path)
 }
 
 // dialSocket waits while the listener's queue is full. swtpm queues one connection.

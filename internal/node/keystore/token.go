@@ -100,7 +100,7 @@ func (t *token) openSession() error {
 	_, err = t.client.invokeCall(callLogin, t.session, encodeUlong(userTypeUser), encodeArray(pin))
 	if errors.Is(err, returnPINIncorrect) || errors.Is(err, returnPINInvalid) || errors.Is(err, returnPINLengthRange) {
 		t.rejectedPIN = pin
-		return fmt.Errorf("%w in %s", errWrongPIN, t.pinFile)
+		return newWrongPINError(t.pinFile)
 	}
 	if errors.Is(err, returnUserAlreadyLoggedIn) {
 		return nil

@@ -78,11 +78,11 @@ func newListParser[T any](list *[]T, parse func(string) (T, error)) func(string)
 
 func readToken(argument string, input io.Reader) (token jointoken.Token, err error) {
 	if argument == "-" {
-		text, err := io.ReadAll(io.LimitReader(input, 2*jointoken.MaxTextBytes))
+		text, err := io.ReadAll(io.LimitReader(config.DecodeText(input), 2*jointoken.MaxTextBytes))
 		if err != nil {
 			return token, err
 		}
-		argument = strings.TrimPrefix(string(text), "\ufeff")
+		argument = string(text)
 	}
 	if token, err = jointoken.Parse(argument); err != nil {
 		return token, &config.InputError{Err: err}

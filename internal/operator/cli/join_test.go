@@ -222,7 +222,7 @@ create_token viewer vera >token
 	guessed := testutil.Must(jointoken.Parse(string(testutil.Must(os.ReadFile(filepath.Join(shell.Directory, "token"))))))
 	guessed.Secret[0]++
 	shell.Run("is_refused 'does not know this token' " + guessed.Encode() + `
-pathseal join - --directory viewer <token
+iconv --to-code UTF-16 token | pathseal join - --directory viewer
 pathseal token list --credentials viewer
 has_exit_code 1 create_token operator promoted --credentials viewer
 `)
