@@ -57,7 +57,7 @@ func addSection(root *cobra.Command, heading string, commands ...*cobra.Command)
 
 // Execute runs one command line and returns its exit code.
 func Execute(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
-	root := newRootCommand()
+	root := NewRootCommand()
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

@@ -88,3 +88,7 @@ func TestControlCharactersAreEscaped(t *testing.T) {
 		t.Errorf("escaped text = %q, expected %q", actual, expected)
 	}
 }
+
+func TestHelpShowsCommandDetails(t *testing.T) {
+	expectCommand(t, strings.Fields("key revoke --help"), exitSuccess, "even without a leader")
+}
