@@ -48,7 +48,7 @@ runbook says which command to use.
 | Phase | Deadline |
 |---|---|
 | `stage` | None is needed for a staged standby. A new key (`--all-keys`) is staged for at most 0.1 cycle. A second emergency does not extend that. |
-| `switch` | A router that does not answer is retried for 5 s (a call times out after 10 s); one that answers has 0.1 cycle to switch. The keys are then revoked, and the router gets a key when it returns. |
+| `switch` | A router whose calls fail at once is retried for 5 s. One that answers has 0.1 cycle to switch, and so has one whose calls time out, from the first timeout ([why](bugs/emergency-abandons-slow-signer.md)). The keys are then revoked, and the router gets a key when it returns. |
 | `drain` | No progress for 0.1 cycle and for the holdouts' longest BGP hold time (`silence_timeout` if that is unknown); at most 0.5 cycle from the start of `switch`. A late switch can shorten that to 0.4; see below. Progress is fewer routes or holdouts left, more routers answering, queued output that is sent, or a holdout that retains routes for a restarting peer. |
 | `purge` | Two cycles. Routers that cannot report are not waited for. |
 

@@ -2,7 +2,9 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"reflect"
 	"slices"
@@ -132,9 +134,12 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 		}
 		if err != nil || request.switchPending || !reflect.DeepEqual(previous, client.status) {
 			m.submitLinkResult(ctx, router, link, func(now time.Time) error {
-				if err != nil {
+				switch netErr, isNetErr := errors.AsType[net.Error](err); {
+				case isNetErr && netErr.Timeout():
+					router.machine.ObserveTimeout(now)
+				case err != nil:
 					router.machine.ObserveFailure(now)
-				} else {
+				default:
 					link.usesEnrolledAddress = isFallback
 					router.machine.ObserveRouter(status, now)
 				}

@@ -15,6 +15,8 @@ type routerContact struct {
 	attempted, observed, reachable bool
 	observedAt, failedAt           time.Time
 	status                         api.SigningKeyStatus
+	// timedOutAt is when a call first timed out since the last answer, or zero.
+	timedOutAt time.Time
 }
 
 // hasSwitchedTo reports whether the router holds key and signs with no other. While its view
@@ -53,6 +55,12 @@ func (m *Machine) ObserveFailure(now time.Time) {
 	m.contact.attempted = true
 	m.contact.reachable = false
 	m.contact.failedAt = now
+}
+
+// ObserveTimeout is ObserveFailure for a call that timed out, as it does while the router is starved or its disk stalls.
+func (m *Machine) ObserveTimeout(now time.Time) {
+	m.ObserveFailure(now)
+	m.contact.timedOutAt = cmp.Or(m.contact.timedOutAt, now)
 }
 
 // ObserveRouter records the router's answer to a call. The driver makes one call at a time, so

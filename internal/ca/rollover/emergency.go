@@ -10,7 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// maxContactTimeout bounds how long an emergency retries a router that does not answer.
+// maxContactTimeout bounds how long an emergency retries a router whose calls fail without a timeout.
 const maxContactTimeout = 5 * time.Second
 
 // startEmergency pre-empts the rollovers that have not switched. Those that have switched
@@ -110,7 +110,13 @@ func (m *Machine) computeContactDeadline(r *Rollover) time.Time {
 		return r.OrderDeadline
 	}
 	waitingSince := clock.SelectEarlier(clock.SelectLater(r.RequestedAt, m.recoveredAt), r.StartedAt)
-	return waitingSince.Add(min(m.Policy.Cycle.EmergencyStallTimeout(), maxContactTimeout))
+	stallTimeout := m.Policy.Cycle.EmergencyStallTimeout()
+	deadline := waitingSince.Add(min(stallTimeout, maxContactTimeout))
+	if r.isOrdered() { // It drains the keys of an unreachable router too.
+		return deadline
+	}
+	// A router whose calls time out may only be slow, and gets the time of one that answers.
+	return clock.SelectLater(deadline, clock.SelectEarlier(waitingSince, m.contact.timedOutAt).Add(stallTimeout))
 }
 
 // lacksEmergencyKey reports whether r depends on a key that may never be issued, published, enrolled or confirmed.

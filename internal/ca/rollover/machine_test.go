@@ -212,6 +212,19 @@ func TestEmergencyRevokesTheKeyOfAnUnreachableRouter(t *testing.T) {
 	h.checkIdle()
 }
 
+func TestEmergencyWaitsATenthOfACycleFromTheFirstTimeoutOfACall(t *testing.T) {
+	for timeoutAge, expectedWait := range map[time.Duration]time.Duration{0: testCycle / 10, testCycle: maxContactTimeout} {
+		h := newHarness(t)
+		h.unreachable = true
+		h.ObserveTimeout(h.now.Add(-timeoutAge))
+		id := h.startRequest(api.RolloverRequest{Emergency: true})
+		h.runFor(expectedWait-time.Second, time.Second)
+		h.checkPhase(id, api.PhaseStage)
+		h.runFor(2*time.Second, time.Second)
+		h.checkPhase(id, api.PhaseDone)
+	}
+}
+
 func TestQuarantineSurvivesEveryDiskFault(t *testing.T) {
 	h := newHarness(t)
 	backup := h.copyDisk()
