@@ -38,7 +38,11 @@ func TestRepeatedUpdateRequestsCoalesce(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, downstream := h.startCompactFabric()
 	upstream.announceRoutes(0, 1, h.upstreamKey)
-	waitForValue(t, "advertised routes", 1, func() int { return len(readField(&downstream.testPeer, &downstream.paths)) })
+	waitForValue(t, "advertised routes", 1, func() int {
+		downstream.mutex.Lock()
+		defer downstream.mutex.Unlock()
+		return len(downstream.paths)
+	})
 	h.checkRequestLimit(&downstream.testPeer, bgpsec.AppendUpdateRequests(nil, []bgp.Prefix{makePrefix(0)}))
 }
 
