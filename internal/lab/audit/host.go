@@ -114,9 +114,7 @@ func (h *localHost) collectEvidence(ctx context.Context) (*checker.Evidence, err
 		if node.EventLog == "" {
 			continue
 		}
-		events, err := inventory.ReadLines(h.inventory.ResolvePath(node.EventLog), api.KeyEventVersion, func(event *api.KeyEvent) int {
-			return event.Version
-		})
+		events, err := h.inventory.ReadKeyEvents(node)
 		if err != nil {
 			return nil, err
 		}
@@ -138,7 +136,7 @@ func readLogs[Result any](ctx context.Context, h *localHost, cutoff time.Time,
 	newConsumer func(*inventory.Node) (func(*transition.Record), func(time.Time) Result)) ([]Result, error) {
 	return mapConcurrently(ctx, h.routers, runtime.GOMAXPROCS(0), func(_ context.Context, router *inventory.Node) (Result, error) {
 		addRecord, finishLog := newConsumer(router)
-		err := readTransitionLog(h.inventory.ResolvePath(router.TransitionLog), cutoff, addRecord)
+		err := ReadTransitionLog(h.inventory.ResolvePath(router.TransitionLog), cutoff, addRecord)
 		return finishLog(cutoff), err
 	})
 }

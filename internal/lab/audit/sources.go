@@ -41,7 +41,8 @@ func readRecords(source io.Reader, until time.Time, consume func(*transition.Rec
 	}
 }
 
-func readTransitionLog(path string, until time.Time, consume func(*transition.Record)) error {
+// ReadTransitionLog passes each record of the log at path to consume, up to the time until if that is set.
+func ReadTransitionLog(path string, until time.Time, consume func(*transition.Record)) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return fmt.Errorf("%w; a router creates its transition log during 'pathseal lab up'", err)

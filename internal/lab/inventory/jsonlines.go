@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 // appendLine appends record to the lab's file name in one write, so that several
@@ -58,4 +60,9 @@ func ReadLines[Record any](path string, expectedVersion int, getVersion func(*Re
 		records = append(records, record)
 	}
 	return records, nil
+}
+
+// ReadKeyEvents returns the event log of a CA on this host.
+func (m *Inventory) ReadKeyEvents(node *Node) ([]api.KeyEvent, error) {
+	return ReadLines(m.ResolvePath(node.EventLog), api.KeyEventVersion, func(event *api.KeyEvent) int { return event.Version })
 }

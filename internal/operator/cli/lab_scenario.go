@@ -13,6 +13,7 @@ import (
 
 	"pathseal.example/pathseal/internal/lab/ageing"
 	"pathseal.example/pathseal/internal/lab/audit"
+	"pathseal.example/pathseal/internal/lab/bench/timeline"
 	"pathseal.example/pathseal/internal/lab/forge"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/scenario"
@@ -24,6 +25,7 @@ func registerSupervisorRoutes(mux *httpapi.Mux, m *inventory.Inventory, localNod
 	ageing.RegisterRoutes(mux, m, localNodes)
 	audit.RegisterRoutes(mux, m, localNodes)
 	scenario.RegisterRoutes(mux, m, localNodes)
+	timeline.RegisterRoutes(mux, m, localNodes)
 }
 
 // scenarioResult is an audit report whose Passed also covers the scenario's events.

@@ -35,7 +35,7 @@ func newRootCommand() *cobra.Command {
 	addSection(root, "Evaluation", newDemoCommand(), newLabCommand(), newPlanCommand(),
 		newGroupCommand("bench", "Measure performance", newBenchCryptoCommand(), newBenchIngestCommand(), newBenchStormCommand(),
 			newBenchPeersCommand(), newBenchCustomersCommand(), newBenchEmergencyCommand(), newBenchFailuresCommand(),
-			newBenchRouteServerCommand(),
+			newBenchRouteServerCommand(), newBenchTimelineCommand(),
 			newBenchControlCommand()))
 	addSection(root, "Operation", newRolloverCommand(), newKeyCommand(), newScheduleCommand(), newROACommand(), newASPACommand(),
 		newRouteCommand(), newPeerCommand(), newViewCommand(), newHealthCommand(), newDashboardCommand())

@@ -67,7 +67,7 @@ func RunEmergency(
 	if err := supervisor.NewClient(m).CheckRunning(ctx); err != nil {
 		return nil, err
 	}
-	tables, err := prepareTables(ctx, m, options.Fresh, m.Seed, reporter)
+	tables, err := PrepareTables(ctx, m, options.Fresh, m.Seed, reporter)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +108,7 @@ func measureAllKeys(
 		return err
 	}
 	// The worst key's rollover has merged the attestations of most routes.
-	if _, err := prepareTables(ctx, m, options.Fresh, m.Seed, reporter); err != nil {
+	if _, err := PrepareTables(ctx, m, options.Fresh, m.Seed, reporter); err != nil {
 		return err
 	}
 	reporter.Printf("Rolling the %d other keys, with an emergency on %s meanwhile", len(others), minor[0].Router)

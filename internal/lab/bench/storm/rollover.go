@@ -32,12 +32,25 @@ type keyRollover struct {
 }
 
 func startRollover(ctx context.Context, m *inventory.Inventory, rank lab.KeyRank, isEmergency bool) (*keyRollover, error) {
-	authority, err := m.GetCA(rank.ASN)
+	return requestRollover(ctx, m, rank.ASN, api.RolloverRequest{Router: rank.Router, Emergency: isEmergency})
+}
+
+func requestRollover(ctx context.Context, m *inventory.Inventory, asn uint32, request api.RolloverRequest) (*keyRollover, error) {
+	authority, err := m.GetCA(asn)
 	if err != nil {
 		return nil, err
 	}
 	r := &keyRollover{inventory: m, authority: authority}
-	return r, m.Post(ctx, authority, api.PathRollovers, api.RolloverRequest{Router: rank.Router, Emergency: isEmergency}, &r.Rollover)
+	return r, m.Post(ctx, authority, api.PathRollovers, request, &r.Rollover)
+}
+
+// CompleteRollover sends request to the CA of network asn, and returns when the rollover has finished.
+func CompleteRollover(ctx context.Context, m *inventory.Inventory, asn uint32, request api.RolloverRequest) error {
+	r, err := requestRollover(ctx, m, asn, request)
+	if err != nil {
+		return err
+	}
+	return r.waitForPhase(ctx)
 }
 
 // waitForPhase returns once the rollover has finished or is in one of phases.

@@ -166,7 +166,7 @@ func RunOnLab(ctx context.Context, m *inventory.Inventory, host string, options 
 		Seed: options.Seed, PrefixCount: m.PrefixCount,
 		Backend: crypto.Backend, StdlibVerifyNS: crypto.StdlibVerifyNS, StdlibSignNS: crypto.StdlibSignNS,
 	}
-	result.Tables, err = prepareTables(ctx, m, options.Fresh, options.Seed, reporter)
+	result.Tables, err = PrepareTables(ctx, m, options.Fresh, options.Seed, reporter)
 	if err != nil {
 		return nil, err
 	}

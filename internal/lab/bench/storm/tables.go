@@ -25,8 +25,8 @@ type Tables struct {
 	StoredSignatureCount int     `json:"stored_signature_count"`
 }
 
-// prepareTables ages the tables unless isFresh, and describes them.
-func prepareTables(ctx context.Context, m *inventory.Inventory, isFresh bool, seed uint64, reporter *progress.Reporter) (Tables, error) {
+// PrepareTables ages the tables unless isFresh, and describes them.
+func PrepareTables(ctx context.Context, m *inventory.Inventory, isFresh bool, seed uint64, reporter *progress.Reporter) (Tables, error) {
 	startTime := time.Now()
 	if isFresh {
 		return describeTables(ctx, m)
