@@ -46,8 +46,8 @@ type scanRequest struct {
 
 // routerTimes holds a router's last record of each kind, or the zero time.
 type routerTimes struct {
-	// NewKeyReadAt is when the router's cache started the read that brought a new key, and NewKeyAt when the router applied it.
-	NewKeyReadAt, NewKeyAt time.Time
+	// NewKeyAt is when a new key entered the view.
+	NewKeyAt time.Time
 	// ResignedAt is when the last route under an old key was replaced, and PurgedAt when such a key left the view.
 	ResignedAt, PurgedAt time.Time
 	// SelectedAt is when the router first selected a route to each prefix.
@@ -166,7 +166,7 @@ func (f recordFilter) applyRecord(times *routerTimes, record *transition.Record)
 	case transition.KindView:
 		for _, key := range event.AddedKeys {
 			if f.isNewKey[key.SKI] {
-				times.NewKeyReadAt, times.NewKeyAt = event.ReadAt, record.Time
+				times.NewKeyAt = record.Time
 			}
 		}
 		for _, key := range event.RemovedKeys {

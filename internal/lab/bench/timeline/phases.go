@@ -74,7 +74,6 @@ type completion struct {
 // The phases, in the order of a rollover. The CA's times count for the router whose key it replaces.
 const (
 	phasePublish    = "publish"
-	phaseCacheRead  = "caches read the key"
 	phaseRouterKey  = "routers have the key"
 	phaseStageGate  = "stage gate"
 	phaseSwitch     = "switch"
@@ -87,7 +86,7 @@ const (
 )
 
 var phaseNames = []string{
-	phasePublish, phaseCacheRead, phaseRouterKey, phaseStageGate, phaseSwitch, phaseResign, phaseFirstRound, phaseDrainGate,
+	phasePublish, phaseRouterKey, phaseStageGate, phaseSwitch, phaseResign, phaseFirstRound, phaseDrainGate,
 	phaseRevoke, phasePurge, phasePurgeGate,
 }
 
@@ -120,7 +119,6 @@ func listCompletions(hosts []*remoteHost) map[string][]completion {
 			}
 		}
 		for id, times := range h.routers {
-			addCompletion(phaseCacheRead, id, times.NewKeyReadAt)
 			addCompletion(phaseRouterKey, id, times.NewKeyAt)
 			addCompletion(phaseResign, id, times.ResignedAt)
 			addCompletion(phasePurge, id, times.PurgedAt)
