@@ -176,7 +176,7 @@ func (b *benchmark) sumCPUSeconds(hosts []*remoteHost) map[string]float64 {
 	return sums
 }
 
-// listProfiledNodes returns the federation's nodes, and all on the hosts of the worst and the minor key. One router's profile has few samples.
+// listProfiledNodes returns the federation's nodes, and those on the hosts of the worst and the minor key, since one has few samples.
 func (b *benchmark) listProfiledNodes() []*inventory.Node {
 	getHost := func(rank lab.KeyRank) string { return b.inventory.FindNode("router:" + rank.Router).Host }
 	hosts := []string{getHost(b.ranks[0]), getHost(b.ranks[len(b.ranks)-1])}
