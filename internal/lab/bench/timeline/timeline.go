@@ -62,6 +62,10 @@ type Job struct {
 	Usage Usage `json:"usage"`
 	// CPUSeconds covers the whole job and two settleDelay. It is indexed by the node ID for the federation's nodes, and otherwise by role.
 	CPUSeconds map[string]float64 `json:"cpu_seconds"`
+	// The counts are sums over all routers.
+	ResignCount uint64 `json:"resign_count"`
+	VerifyCount uint64 `json:"verify_count"`
+	SignCount   uint64 `json:"sign_count"`
 	// RoundTripTimes are those from this machine to each host.
 	RoundTripTimes Percentiles `json:"round_trip_times"`
 }
@@ -142,6 +146,9 @@ func (b *benchmark) measureJob(ctx context.Context, name, profileDirectory strin
 		return Job{}, err
 	}
 	job := Job{Name: name, UpdateDelays: summarizeUpdates(hosts), CPUSeconds: b.sumCPUSeconds(hosts)}
+	before, after := status.SumCounters(), supervisor.NewClient(m).GetStatus(ctx).SumCounters()
+	job.ResignCount, job.VerifyCount = after.ResignsReceived-before.ResignsReceived, after.Verifications-before.Verifications
+	job.SignCount = after.Signatures - before.Signatures
 	job.RoundTripTimes = computePercentiles(hosts, func(h *remoteHost) float64 { return h.roundTripTime.Seconds() })
 	if len(prefixes) == 0 {
 		job.Phases, finishedAt = summarizePhases(hosts, startedAt)

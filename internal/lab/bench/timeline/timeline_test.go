@@ -55,6 +55,7 @@ func TestBenchmarkCoversEveryRouterAndPassesTheAudit(t *testing.T) {
 	worst, order := countRouters(result.Jobs[0]), countRouters(result.Jobs[2])
 	require.Equal(t, []int{1, 1, signerCount}, []int{worst[phaseSwitch], worst[phaseDrainGate], worst[phasePurge]})
 	require.Positive(t, worst[phaseResign])
+	require.Positive(t, result.Jobs[0].VerifyCount)
 	require.Positive(t, result.Jobs[0].CPUSeconds["router"])
 	require.Equal(t, len(m.Networks)*(len(m.ListNodes(identity.RoleRouter))-1), result.Jobs[1].UpdateDelays.Count)
 	require.Equal(t, []int{signerCount, signerCount, signerCount}, []int{order[phaseRouterKey], order[phaseRevoke], order[phasePurge]})
