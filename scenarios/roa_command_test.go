@@ -5,12 +5,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -73,5 +76,31 @@ func TestROACommandsChangeWhichRoutesAreAccepted(t *testing.T) {
 			waitForBestCount(bestCount)
 			require.Equal(t, configured, runROA("list"))
 		})
+	}
+}
+
+func TestSupersededCAAnswersNoChangeFromItsOldState(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
+	const asn = 64502
+	l := newTestLab(t, startLab(t, true, "--standby-cas"))
+	superseded, successor := l.FindNode("ca:64502"), l.FindNode("ca:64502-standby")
+	buildCommand := func(server *inventory.Node, arguments string) []string {
+		return append(strings.Fields(arguments), "--server", server.APIAddress, "--credentials", l.GetOperatorDirectory(asn))
+	}
+	labtest.RunJSON(t, nil, buildCommand(superseded, "aspa set 64500 64501 64998 --force")...)
+	l.blockConnections(func(connection inventory.Connection) bool { return connection.Source == superseded.ID })
+	for _, arguments := range []string{
+		"ca takeover", "aspa remove 64998 --force", "aspa add 64999", "roa add 10.2.0.0/25", "ca enrol-router added --dials-ca",
+	} {
+		labtest.RunJSON(t, nil, buildCommand(successor, arguments)...)
+	}
+	for _, arguments := range []string{
+		"aspa add 64998", "aspa remove 64999 --force", "roa remove 10.2.0.0/25", "ca decommission-router added",
+	} {
+		result := labtest.RunCommand(t, buildCommand(superseded, arguments)...)
+		assert.Equal(t, 1, result.ExitCode, "%s: %+v", arguments, result)
+		assert.Contains(t, result.Stderr, "this CA has not reached the repository; nothing was changed", arguments)
 	}
 }

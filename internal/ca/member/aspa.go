@@ -46,10 +46,10 @@ func (m *member) registerASPAHandlers() {
 // handleASPAChange returns once the repository has published the change.
 func (m *member) handleASPAChange(request *http.Request, input api.ASPAChange) (result api.ASPAResult, err error) {
 	ctx := request.Context()
-	if !m.waitForRecovery(ctx) {
-		return result, httpapi.Errorf(http.StatusServiceUnavailable, "this CA has not reached the repository; nothing was changed")
+	state, err := m.readLatestState(ctx)
+	if err != nil {
+		return result, err
 	}
-	state, _ := m.log.getState()
 	previous := state.ASPAs.GetRecord(cmp.Or(input.Customer, m.Settings.ASN))
 	next, err := applyASPAChange(previous, input)
 	if err == nil && len(next.Providers) > 0 && !m.GetIssuer().Certificate.Resources.ContainsASN(next.Customer) {

@@ -1,12 +1,11 @@
 package member
 
 import (
-	"context"
 	"net/http"
 	"net/netip"
 	"slices"
 
-	"pathseal.example/pathseal/internal/authority/logclient"
+	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
@@ -47,29 +46,21 @@ func (m *member) describeROAs(payloads memberlog.ROAs) []api.ROA {
 
 // handleROAChange returns once the log has the change. The publisher follows the log.
 func (m *member) handleROAChange(request *http.Request, input api.ROAChange) ([]api.ROA, error) {
-	ctx, cancel := context.WithTimeout(request.Context(), ca.RecordTimeout)
-	defer cancel()
-	if !m.waitUntil(ctx, ca.RecordTimeout, func() bool { return m.recovered && m.log.GetView().Revision > 0 }) {
+	if !m.waitUntil(request.Context(), ca.RecordTimeout, func() bool { return m.recovered && m.log.GetView().Revision > 0 }) {
 		return nil, httpapi.Errorf(http.StatusServiceUnavailable, "this CA has not read the member's log; nothing was changed")
 	}
 	added, err := m.buildPayloads(input.Add)
 	if err != nil {
 		return nil, err
 	}
-	author := memberlog.Author{Member: m.Settings.ASN, Actor: httpapi.GetCaller(request).String()}
 	var removed memberlog.ROAs
-	var refusal error
-	_, err = m.log.Commit(ctx, func(view logclient.View[memberlog.State]) (change logclient.Change[memberlog.State], _ error) {
-		if removed, refusal = selectPayloads(view.State.ROAs, input.Remove); refusal == nil && len(added) > 0 {
-			refusal = m.checkROAQuota(view.State.ROAs.RemovePayloads(removed).AddPayloads(added))
+	err = m.commitPlan(request.Context(), func(state memberlog.State) (_ []authority.Event, err error) {
+		if removed, err = selectPayloads(state.ROAs, input.Remove); err == nil && len(added) > 0 {
+			err = m.checkROAQuota(state.ROAs.RemovePayloads(removed).AddPayloads(added))
 		}
-		change.Events = author.RequestROAs(added, removed)
-		return change, refusal
+		return m.newAuthor(request).RequestROAs(added, removed), err
 	})
-	if refusal != nil {
-		return nil, refusal
-	}
-	return m.describeROAs(added.AddPayloads(removed)), ca.ExplainCommitError(err)
+	return m.describeROAs(added.AddPayloads(removed)), err
 }
 
 func (m *member) buildPayloads(selectors []api.ROASelector) (memberlog.ROAs, error) {

@@ -28,11 +28,21 @@ func (m *member) newAuthor(request *http.Request) memberlog.Author {
 	return memberlog.Author{Member: m.Settings.ASN, Actor: httpapi.GetCaller(request).String()}
 }
 
+// readLatestState returns a state with every change that was acknowledged before the call, also by a successor of this CA.
+// A refusal commits nothing, so no conflict would show that it came from an outdated state.
+func (m *member) readLatestState(ctx context.Context) (state memberlog.State, _ error) {
+	if !m.waitForRecovery(ctx) || m.log.synchronizeState(ctx) != nil {
+		return state, httpapi.Errorf(http.StatusServiceUnavailable, "this CA has not reached the repository; nothing was changed")
+	}
+	state, _ = m.log.getState()
+	return state, nil
+}
+
 // commitPlan commits the events that plan derives from the latest state, and returns once the event loop has applied them.
 // plan may run several times. An error of it that has an HTTP status is returned unchanged.
 func (m *member) commitPlan(ctx context.Context, plan func(memberlog.State) ([]authority.Event, error)) error {
-	if !m.waitForRecovery(ctx) {
-		return httpapi.Errorf(http.StatusServiceUnavailable, "this CA has not reached the repository; nothing was changed")
+	if _, err := m.readLatestState(ctx); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, ca.RecordTimeout)
 	defer cancel()
