@@ -1,11 +1,13 @@
 package hosting
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -265,10 +267,18 @@ func (t *tenant) describe() api.HostedMember {
 		member.State, member.Error = api.HostedFailed, current.failure.Error()
 	case current.isCurrent() && current.node != nil:
 		status := current.node.Lease.GetStatus()
-		member.State, member.Ready, member.Error = status.State, current.node.Daemon.IsReady(), status.Error
+		member.State, member.Ready, member.Error = status.State, current.node.Daemon.IsReady(), describeLeaseError(status)
 		for _, alarm := range current.node.Daemon.Alarms.List() {
 			member.Alarms = append(member.Alarms, alarm.Code)
 		}
 	}
 	return member
+}
+
+// describeLeaseError is empty for a standby only if the member's own CA holds the lease, which permits the deletion of the keys.
+func describeLeaseError(status api.LeaseStatus) string {
+	if status.State == api.LeaseStandby && (status.Holder == "" || strings.HasPrefix(status.Holder, api.HostedHolderPrefix)) {
+		return cmp.Or(status.Error, "no CA of the member is known to hold the lease")
+	}
+	return status.Error
 }
