@@ -78,7 +78,9 @@ func (l *requestLimiter) serveRequest(writer http.ResponseWriter, request *http.
 	}
 	counter := &countingWriter{ResponseWriter: writer}
 	handler.ServeHTTP(counter, request)
-	limiter.ReserveN(time.Now(), countTokens(counter.byteCount))
+	// Concurrent responses were all admitted before the first was counted, so their sum has no other bound.
+	maxTokenCount := int(limiter.Tokens()+maxRequestDelay.Seconds()*tokensPerSecond) - 1
+	limiter.ReserveN(time.Now(), max(min(countTokens(counter.byteCount), maxTokenCount), 0))
 }
 
 func countTokens(byteCount int64) int { return int(min(byteCount/bytesPerToken, burstTokenCount-1)) }

@@ -61,3 +61,21 @@ func TestFloodHasNoEffectAfterMaxRequestDelay(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeResponsesHaveNoEffectAfterMaxRequestDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var limiter requestLimiter
+		caller, body := identity.Identity{ASN: 64500, Role: identity.RoleOperator}, make([]byte, 400*bytesPerToken)
+		for index := range 100 {
+			go limiter.serveRequest(&httptest.ResponseRecorder{}, httptest.NewRequest(http.MethodGet, "/", nil), caller,
+				http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+					time.Sleep(time.Duration(1+index) * time.Millisecond)
+					_, _ = writer.Write(body)
+				}))
+		}
+		time.Sleep(time.Second)
+		status, delay := measureRequest(&limiter, caller, "192.0.2.2:1000", 100)
+		require.Equal(t, http.StatusOK, status)
+		require.InDelta(t, maxRequestDelay, delay, float64(time.Second))
+	})
+}
