@@ -2,6 +2,7 @@ package revocations
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
@@ -46,6 +47,23 @@ func deriveRecords(previous, current *State) (records []*revocation.Record) {
 func newRecord(key *ledger.Key, publicKey [65]byte, cause revocation.Cause, revokedAt time.Time) *revocation.Record {
 	return &revocation.Record{KeyID: key.KeyID, PublicKey: publicKey, Cause: cause, RevokedAt: revocation.TruncateTime(revokedAt),
 		ExpiresAt: revocation.TruncateTime(cmp.Or(key.ExpiresAt, revokedAt.Add(revocation.CertificateLifetime)))}
+}
+
+// isUrgentRecord is false for the records that come by the thousand: scheduled ones, and those of CAs that carry out an order.
+// They accompany the read of their publication, which a cache paces. See journal/where-the-time-goes.md.
+func isUrgentRecord(state *ledger.State, record *revocation.Record) bool {
+	if record.Cause != revocation.CauseEmergency || record.Justification != nil {
+		return !record.IsRetired()
+	}
+	holders := state.ListHolders(record.SKI)
+	if len(holders) != 1 || holders[0].IsPublished() || !holders[0].CauseChangedAt.IsZero() {
+		return true
+	}
+	key := &holders[0]
+	return !slices.ContainsFunc(state.ListOrders(), func(order ledger.Order) bool {
+		return key.Revocation.Actor == order.Request.Actor && key.Revocation.At.Before(order.Deadline) &&
+			key.Revocation.Position > order.Request.Position && state.CoversKey(&order, key)
+	})
 }
 
 // ListMissingEntries returns the entries that tell state of those among records that it lacks, so that their CAs withdraw the

@@ -167,8 +167,8 @@ func (s *Server) readPage(request *http.Request) (page revocation.Page, err erro
 	return page, nil
 }
 
-// waitForUrgentRecord returns the log once it has a record after cursors that is not scheduled, or after wait. Scheduled ones
-// accompany the read of their publication, which a cache paces. It does not wait if no cursor is of the log, as after a rollback.
+// waitForUrgentRecord returns the log once it has an urgent record after cursors, or after wait.
+// It does not wait if no cursor is of the log, as after a rollback.
 func (s *Server) waitForUrgentRecord(ctx context.Context, cursors []revocation.Cursor, wait time.Duration) *revocation.Log {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
@@ -177,7 +177,8 @@ func (s *Server) waitForUrgentRecord(ctx context.Context, cursors []revocation.C
 	for slices.Contains(cursors, cursor) && ctx.Err() == nil {
 		var records []*revocation.Record
 		records, cursor = log.ListChanges(cursor, time.Time{})
-		if cursor != log.GetEnd() || slices.ContainsFunc(records, func(record *revocation.Record) bool { return !record.IsRetired() }) {
+		isUrgent := func(record *revocation.Record) bool { return isUrgentRecord(s.options.GetState().Ledger, record) }
+		if cursor != log.GetEnd() || slices.ContainsFunc(records, isUrgent) {
 			break
 		}
 		cursors = []revocation.Cursor{cursor}

@@ -105,7 +105,7 @@ func (r *Reader) swapCurrentURL(baseURL string) (previous string) {
 }
 
 // ReadChanges brings the holder up to date with the replica at baseURL. If the last read was from there too, it first
-// waits up to wait for a record that is not scheduled. It returns Page.Position.
+// waits up to wait for a record that is neither scheduled nor ordered. It returns Page.Position.
 func (r *Reader) ReadChanges(ctx context.Context, baseURL string, wait time.Duration) (position model.Position, err error) {
 	if r.swapCurrentURL(baseURL) != baseURL {
 		wait = 0 // The replica may lack records of the holder.
