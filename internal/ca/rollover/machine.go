@@ -127,6 +127,23 @@ func (m *Machine) NeedsKey() bool {
 	return m.recovered && m.mayHoldKey() && m.findKeyInState(api.KeyStandby) == nil
 }
 
+// IsKeyCreationDue is NeedsKey for a driver that creates the key itself.
+func (m *Machine) IsKeyCreationDue(now time.Time) bool {
+	return m.NeedsKey() && !m.Policy.External && !now.Before(m.computeStandbyTime())
+}
+
+// computeStandbyTime returns until when the next standby waits for the commit of an emergency's revocation, or zero. Every cache
+// and router would otherwise process its publication during the re-sign. See journal/where-the-time-goes.md.
+func (m *Machine) computeStandbyTime() time.Time {
+	r := findFirst(m.Rollovers, func(r *Rollover) bool {
+		return r.isExpedited() && (r.Phase == api.PhaseSwitch || r.Phase == api.PhaseDrain)
+	})
+	if r == nil || m.findRolloverInPhase(api.PhaseQueued, api.PhasePublish) != nil {
+		return time.Time{}
+	}
+	return r.StartedAt.Add(convertSeconds(r.StageSeconds) + m.Policy.Cycle.StandbyDelay())
+}
+
 func (m *Machine) mayHoldKey() bool { return !m.Quarantined && !m.Policy.Decommissioned }
 
 // AddStandby adds a key that the driver has just certified. It replaces an existing standby, which is

@@ -1,0 +1,34 @@
+package rollover
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+func TestEmergencyDefersTheNextStandbyUntilItsRevocationATimeoutOrAnotherRequest(t *testing.T) {
+	for name, endDelay := range map[string]func(h *harness){
+		"revocation": (*harness).unblockAll,
+		"timeout":    func(h *harness) { h.runFor(h.Policy.Cycle.StandbyDelay(), day) },
+		"scheduled":  func(h *harness) { h.startRequest(api.RolloverRequest{}) },
+		"emergency": func(h *harness) {
+			h.checkPhase(h.startRequest(api.RolloverRequest{Emergency: true}), api.PhaseDrain)
+			h.runFor(h.Policy.Cycle.StandbyDelay(), day)
+		},
+	} {
+		h := newHarness(t)
+		h.blockedPhase = api.PhaseDrain
+		h.checkPhase(h.startRequest(api.RolloverRequest{Emergency: true}), api.PhaseDrain)
+		require.Nil(t, h.findKeyInState(api.KeyStandby), name)
+		endDelay(h)
+		require.NotNil(t, h.findKeyInState(api.KeyStandby), name)
+	}
+}
+
+func TestScheduledRolloverPublishesTheNextStandbyAtItsSwitch(t *testing.T) {
+	h := newHarness(t)
+	h.holdInPhase(api.PhaseDrain)
+	require.NotNil(t, h.findKeyInState(api.KeyStandby))
+}
