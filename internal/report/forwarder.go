@@ -164,7 +164,7 @@ func (f *Forwarder) computeDebounce() time.Duration {
 	count := 1 + len(known.probes)
 	debounce := min(time.Duration(count)*4*time.Millisecond, f.cycle.PollInterval(), maxPause)
 	if known.hasIslands() { // The size of a report then does not depend on the count.
-		debounce = min(debounce, 100*time.Millisecond+time.Duration(count)*100*time.Microsecond)
+		debounce = min(debounce, 100*time.Millisecond+time.Duration(count)*300*time.Microsecond)
 	}
 	return debounce
 }
