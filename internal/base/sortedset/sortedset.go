@@ -87,7 +87,12 @@ func checkRepeatedItems[T any](set []T, changes []Change[T], compare func(T, T) 
 
 // Apply returns the set that results from changes in their order, and overwrites changes.
 // It never modifies set, and returns set itself if there is no net effect.
-func Apply[T any](set []T, changes []Change[T], compare func(T, T) int) ([]T, error) {
+func Apply[T comparable](set []T, changes []Change[T], compare func(T, T) int) ([]T, error) {
+	return ApplyOrReuse(set, changes, compare, nil)
+}
+
+// ApplyOrReuse is Apply, but returns candidate, without allocating, if that equals the result.
+func ApplyOrReuse[T comparable](set []T, changes []Change[T], compare func(T, T) int, candidate []T) ([]T, error) {
 	if err := checkRepeatedItems(set, changes, compare); err != nil {
 		return nil, err
 	}
@@ -101,14 +106,28 @@ func Apply[T any](set []T, changes []Change[T], compare func(T, T) int) ([]T, er
 			size -= 2
 		}
 	}
-	result := make([]T, 0, max(size, 0))
+	// result is a prefix of candidate until the first difference.
+	result, isShared := candidate[:0], len(candidate) == size
+	if !isShared {
+		result = make([]T, 0, max(size, 0))
+	}
+	appendItems := func(items ...T) {
+		if end := len(result) + len(items); isShared && end <= size && slices.Equal(candidate[len(result):end], items) {
+			result = candidate[:end]
+			return
+		}
+		if isShared {
+			result, isShared = append(make([]T, 0, size), result...), false
+		}
+		result = append(result, items...)
+	}
 	for _, change := range changes {
 		end := 1 // An exponential search takes constant time where the changes are dense.
 		for end < len(set) && compare(set[end-1], change.Item) < 0 {
 			end *= 4
 		}
 		index, found := slices.BinarySearchFunc(set[:min(end, len(set))], change.Item, compare)
-		result = append(result, set[:index]...)
+		appendItems(set[:index]...)
 		set = set[index:]
 		switch {
 		case change.Withdraw && !found:
@@ -118,10 +137,11 @@ func Apply[T any](set []T, changes []Change[T], compare func(T, T) int) ([]T, er
 		case found || len(result) > 0 && compare(result[len(result)-1], change.Item) == 0:
 			return nil, ErrDuplicateAnnouncement
 		default:
-			result = append(result, change.Item)
+			appendItems(change.Item)
 		}
 	}
-	return append(result, set...), nil
+	appendItems(set...)
+	return result, nil
 }
 
 // New returns a sorted copy of items without duplicates.
@@ -133,7 +153,11 @@ func New[T any](items []T, compare func(T, T) int) []T {
 
 // Union returns a new set of the items that are in x or in y.
 func Union[T any](x, y []T, compare func(T, T) int) []T {
-	result := make([]T, 0, max(len(x), len(y)))
+	return AppendUnion(make([]T, 0, max(len(x), len(y))), x, y, compare)
+}
+
+// AppendUnion appends the union of x and y to result, which must overlap neither.
+func AppendUnion[T any](result, x, y []T, compare func(T, T) int) []T {
 	for len(x) > 0 && len(y) > 0 {
 		switch order := compare(x[0], y[0]); {
 		case order < 0:

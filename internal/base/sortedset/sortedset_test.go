@@ -24,6 +24,26 @@ func TestApplyInvertsDiff(t *testing.T) {
 	})
 }
 
+func TestApplyOrReuseReturnsOnlyAnEqualCandidateAndNeverModifiesIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		items := rapid.SliceOf(rapid.IntRange(0, 4))
+		set, candidate := New(items.Draw(t, "set"), cmp.Compare), New(items.Draw(t, "candidate"), cmp.Compare)
+		var changes []Change[int]
+		for _, item := range items.Draw(t, "changes") {
+			changes = append(changes, Change[int]{item, slices.Contains(set, item) != (rapid.IntRange(0, 9).Draw(t, "error") == 9)})
+		}
+		original := slices.Clone(candidate)
+		expected, expectedErr := Apply(set, slices.Clone(changes), cmp.Compare)
+		actual, err := ApplyOrReuse(set, changes, cmp.Compare, candidate)
+		if !errors.Is(err, expectedErr) || !slices.Equal(actual, expected) || !slices.Equal(candidate, original) {
+			t.Fatalf("ApplyOrReuse returned %v, %v and left candidate %v; expected %v, %v", actual, err, candidate, expected, expectedErr)
+		}
+		if err == nil && !slices.Equal(actual, set) && slices.Equal(actual, candidate) && !IsSame(actual, candidate) {
+			t.Fatalf("ApplyOrReuse copied candidate %v", candidate)
+		}
+	})
+}
+
 func TestApplyRefusesInconsistentChanges(t *testing.T) {
 	for _, test := range []struct {
 		changes  []Change[int]

@@ -41,6 +41,7 @@ type Options struct {
 type Client struct {
 	options           Options
 	verifier          attestationVerifier
+	sharedKeys        rtr.SharedKeys
 	current           atomic.Pointer[View]
 	changed           chan struct{}
 	probesChanged     chan struct{}
@@ -58,8 +59,10 @@ type Client struct {
 	selector    selector
 	probes      []api.Probe
 	countProbes []api.Probe
-	report      *api.RouterReport
-	relay       relayState
+	// probeBuffers belongs to updateProbes.
+	probeBuffers [2][]api.Probe
+	report       *api.RouterReport
+	relay        relayState
 	// identities is identityFile.Identities.
 	identities map[string]identity.Identity
 }
@@ -287,9 +290,12 @@ func (c *Client) updateView() {
 
 // updateProbes requires c.mutex.
 func (c *Client) updateProbes() {
-	var union []api.Probe
+	union, spare := c.probeBuffers[0][:0], c.probeBuffers[1]
 	for _, session := range c.listSessions() {
-		union = sortedset.Union(union, session.probes, rtr.CompareProbes)
+		union, spare = sortedset.AppendUnion(spare[:0], union, session.probes, rtr.CompareProbes), union
+	}
+	if c.probeBuffers = [2][]api.Probe{}; len(union) > 0 {
+		c.probeBuffers = [2][]api.Probe{union, spare}
 	}
 	var countProbes []api.Probe
 	probes := union[:0]
@@ -301,7 +307,7 @@ func (c *Client) updateProbes() {
 		}
 	}
 	if !slices.Equal(probes, c.probes) || !slices.Equal(countProbes, c.countProbes) {
-		c.probes, c.countProbes = probes, countProbes
+		c.probes, c.countProbes = append([]api.Probe(nil), probes...), countProbes
 		notify.Send(c.probesChanged)
 		c.relay.probeVersion++
 		c.notifySupervisor()

@@ -55,7 +55,7 @@ func newCacheSession(owner *Client, config sessionConfig) *cacheSession {
 
 func (s *cacheSession) createClientOptions() rtr.ClientOptions {
 	return rtr.ClientOptions{Address: s.address, PlainTCP: s.isPlainTCP, ROAOnly: s.isROASource,
-		Credentials: s.owner.options.Credentials, Cycle: s.owner.options.Cycle, Handler: s, Revocations: s}
+		Credentials: s.owner.options.Credentials, Cycle: s.owner.options.Cycle, Handler: s, Revocations: s, SharedKeys: &s.owner.sharedKeys}
 }
 
 // VerifyAttestation implements rtr.Handler.

@@ -40,7 +40,7 @@ func BenchmarkAdoptOneRollover(b *testing.B) {
 		serial++
 		previous := keys
 		for index, source := range f.sources {
-			keys, _ = sortedset.Apply(previous, slices.Clone(changes), rtr.CompareKeyContent)
+			keys, _ = sortedset.ApplyOrReuse(previous, slices.Clone(changes), rtr.CompareKeyContent, keys)
 			f.records.addRecords(source.address, slices.Clone(records), revocation.Cursor{Length: serial})
 			f.deliverAttested(index, serial, time.Second-time.Duration(index), keys)
 			current := f.getSavedState()

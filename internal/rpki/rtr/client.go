@@ -51,6 +51,8 @@ type ClientOptions struct {
 	Handler     Handler
 	// Revocations, if set, is called like Handler.
 	Revocations RevocationReceiver
+	// SharedKeys may be nil.
+	SharedKeys *SharedKeys
 	// Identity, unless zero, is the only server that is accepted.
 	Identity identity.Identity
 	// DialRelay, if set, replaces the TCP connection to Address. It must not block.

@@ -111,7 +111,7 @@ func (s *clientSession) queryCache() (*Update, error) {
 	s.hasInheritedVersion = false
 	result.sessionID = response.getField()
 	result.Version = s.version
-	return s.receiveTransfer(&transfer{result: result, base: base})
+	return s.receiveTransfer(&transfer{result: result, base: base, sharedKeys: s.client.options.SharedKeys})
 }
 
 func (s *clientSession) receiveTransfer(pending *transfer) (*Update, error) {

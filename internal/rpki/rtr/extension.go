@@ -216,7 +216,7 @@ func parseReportDetails(message pdu) (details *api.RouterDetails, err error) {
 }
 
 // readListChanges applies the (flags, item) records in the rest of body to the sorted list before.
-func readListChanges[T any](body *decoder, before []T, compare func(T, T) int, readItem func() T) ([]T, error) {
+func readListChanges[T comparable](body *decoder, before []T, compare func(T, T) int, readItem func() T) ([]T, error) {
 	var changes []sortedset.Change[T]
 	for body.hasMore() {
 		changes = append(changes, sortedset.Change[T]{Withdraw: !body.readFlag(), Item: readItem()})

@@ -39,6 +39,7 @@ type transfer struct {
 	result Update
 	// base is the session's previous result, if there is one.
 	base        *Update
+	sharedKeys  *SharedKeys
 	keys        []keyChange
 	roas        roa.Delta
 	retiredKeys []retiredKeyChange
@@ -109,7 +110,7 @@ func (t *transfer) applyChanges(endOfData pdu) (err error) {
 		result.refreshInterval, result.retryInterval = readInterval(12, 1, 86400), readInterval(16, 1, 7200)
 		result.ExpireInterval = readInterval(20, 600, expireSeconds)
 	}
-	result.Keys, err = sortedset.Apply(result.Keys, t.keys, compareKeys)
+	result.Keys, err = t.sharedKeys.applyChanges(result.Keys, t.keys)
 	if err != nil {
 		return convertApplyError(err)
 	}
