@@ -28,6 +28,7 @@ const initialCapacity = 4096
 type Table struct {
 	// bulkMutex admits either one long update or the long reads to mutex, so a short transaction waits for at most one.
 	bulkMutex sync.RWMutex
+	priority  updatePriority
 	mutex     sync.RWMutex
 	// maintenanceTimer is set from the scheduling of maintenance to its end.
 	maintenanceTimer *time.Timer
@@ -161,6 +162,7 @@ func (t *Table) Read(read func(*ReadTx)) bool {
 func (t *Table) ReadBulk(read func(*ReadTx)) bool {
 	t.bulkMutex.RLock()
 	defer t.bulkMutex.RUnlock()
+	t.priority.waitForUpdates()
 	return t.Read(read)
 }
 
@@ -179,6 +181,9 @@ func (t *Table) runUpdate(cause transition.Cause, isBulk bool, update func(*Tx))
 	defer exitOnPanic()
 	if isBulk {
 		t.bulkMutex.Lock()
+		t.priority.waitForUpdates()
+	} else {
+		t.priority.beginUpdate()
 	}
 	t.mutex.Lock()
 	tx := &t.tx
@@ -200,6 +205,8 @@ func (t *Table) runUpdate(cause transition.Cause, isBulk bool, update func(*Tx))
 	t.mutex.Unlock()
 	if isBulk {
 		t.bulkMutex.Unlock()
+	} else {
+		t.priority.endUpdate()
 	}
 	if needsFlush {
 		observer.Flush()
