@@ -56,6 +56,10 @@ type target struct{ name, address string }
 
 func newPlan(directory string, shape *topology.Topology, options InitOptions) (*plan, error) {
 	var isLightweight map[uint32]bool
+	if options.Lightweight && options.HostedCAs { // The federation's two caches cannot serve every router of the largest preset.
+		slices.SortStableFunc(shape.Routers, func(x, y topology.Router) int { return cmp.Compare(x.ASN, y.ASN) })
+		shape.Routers = slices.CompactFunc(shape.Routers, func(x, y topology.Router) bool { return x.ASN == y.ASN })
+	}
 	if options.Lightweight {
 		isLightweight = reduceToControlPlane(shape)
 	}

@@ -38,7 +38,7 @@ type Options struct {
 	Skipped []string
 	// ProfileDirectory, if set, gets CPU and heap profiles.
 	ProfileDirectory string
-	// HostedCAs makes every network a member whose routers sign and dial its hosted CA.
+	// HostedCAs makes every network a member with one router, which signs and dials its hosted CA.
 	HostedCAs bool
 	// Force skips the memory check.
 	Force bool
