@@ -76,12 +76,14 @@ func getPrefixIndex(prefix netip.Prefix) int {
 	return int(octets[1])<<8 | int(octets[2])
 }
 
-// announcePrefixes originates version 0 of every prefix.
-func (c *churn) announcePrefixes(ctx context.Context) error {
+// resetPrefixes originates version 0 of every prefix, or withdraws them all.
+func (c *churn) resetPrefixes(ctx context.Context, withdraws bool) error {
 	batches := map[*inventory.Node][]api.Origination{}
 	for index := range c.origins {
+		origination := buildOrigination(index, 0)
+		origination.Withdraw = withdraws
 		for _, origin := range c.origins[index] {
-			batches[origin] = append(batches[origin], buildOrigination(index, 0))
+			batches[origin] = append(batches[origin], origination)
 		}
 	}
 	for origin, batch := range batches {

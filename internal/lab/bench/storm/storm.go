@@ -181,11 +181,13 @@ func RunOnLab(ctx context.Context, m *inventory.Inventory, host string, options 
 		result.Audit, err = audit.Run(ctx, m, audit.Options{Progress: reporter})
 		result.Passed = err == nil && result.Audit.Passed
 	}
-	return result, errors.Join(err, b.churn.detachObservers(context.WithoutCancel(ctx)))
+	// Another seed draws other origins, whose updates the remaining routes would hide.
+	ctx = context.WithoutCancel(ctx)
+	return result, errors.Join(err, b.churn.resetPrefixes(ctx, true), b.churn.detachObservers(ctx))
 }
 
 func (b *benchmark) measureStorm(ctx context.Context) error {
-	if err := b.churn.announcePrefixes(ctx); err != nil {
+	if err := b.churn.resetPrefixes(ctx, false); err != nil {
 		return err
 	}
 	if _, err := b.client.WaitForConvergence(ctx); err != nil {
