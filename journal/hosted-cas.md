@@ -61,3 +61,23 @@ member's lease. A request of a member's operator starts that CA at once.
 | `hosted_peer_outdated` | For a cycle, another process has not confirmed that it has every member's keys. |
 | `pathseal_hosted_lease_held` | 1 at the active process |
 | `pathseal_hosted_members`, `pathseal_hosted_member_alarms` | Members by `state`, and by the `code` of their alarms |
+
+## 2,500 members
+
+`pathseal bench control --hosted-cas --scale 1 --idle 10s --skip all-keys,order --seed 53011`: one run on 20 of 32 cores without IFMA, beside other benchmarks. Every router confirmed every rollover.
+Each member has one router, because the federation's two caches could not serve the preset's 6,000. So a member with more routers costs more than this shows.
+
+| | Active process | Standby |
+|---|---|---|
+| RSS after ten rollovers | 1.77 GB | 0.48 GB |
+| Peak during a restart; a takeover | 1.70 GB | 1.69 GB |
+| Idle cores | 0.17 | |
+
+| Seconds from an emergency's request to its acknowledged revocation | |
+|---|---|
+| Alone | 0.54, 0.54, 0.58, 0.60, 0.63 |
+| Beside another member's flood, of which 206 requests a second were answered | 0.10, 0.77, 0.81, 0.86, 0.88 |
+| Requested at the start of a restart, which takes 17 s; of a takeover, which takes 110 s | 2.7; 3.8 |
+
+So the flood delays another member's emergency by about 0.25 s. Whether that is in the hosting process, or in the replicas that commit the flood's ROA changes, was not examined.
+An earlier attempt on four overloaded cores with a saturated disk made no progress for three minutes while the first keys were staged, and gave up.
