@@ -63,12 +63,12 @@ func (f *loadedFiles) loadPayloads() (err error) {
 	return nil
 }
 
-// checkROAs returns an error unless roa_file has content and every payload can be published.
+// checkROAs returns an error unless roa_file has content and every new payload can be published.
 func (f *loadedFiles) checkROAs() error {
 	if f.blankROAFileError != nil {
 		return f.blankROAFileError
 	}
-	for _, payload := range f.Version.ROAs {
+	for _, payload := range f.Version.ROAs.RemovePayloads(f.previousROAs) {
 		if !f.issuer.Certificate.Resources.ContainsPrefix(payload.Prefix) {
 			return config.InputErrorf("ROA prefix %s is outside the resources of %s", payload.Prefix, f.CertificateFile)
 		}

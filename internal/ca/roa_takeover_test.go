@@ -92,6 +92,23 @@ func TestWithheldROAKeepsNoDeletedROAOfAnotherOrigin(t *testing.T) {
 	f.waitUntil("the deleted ROA is withdrawn", func() bool { return len(f.fabric.validateMirror().ROAs) == 0 })
 }
 
+func TestROAOfARemovedPrefixBlocksNoReload(t *testing.T) {
+	f := startFixture(t, 1, func(settings *ca.Config) {
+		settings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}, {Prefix: specificPrefix}}
+	})
+	f.waitForROA(specificPrefix)
+	readCertificate := func() string { return string(testutil.Must(os.ReadFile(f.memberSettings.CertificateFile.String()))) }
+	initialCertificate := readCertificate()
+	time.Sleep(time.Second) // The CA stores only a certificate with a later notAfter.
+	f.changeResources(netip.MustParsePrefix("198.51.100.0/23"))
+	f.waitUntil("the CA has stored the certificate", func() bool { return readCertificate() != initialCertificate })
+	f.memberSettings.ROAs = f.memberSettings.ROAs[:1]
+	require.NoError(t, f.reloadMember())
+	require.NoError(t, f.reloadMember())
+	f.memberSettings.ROAs = append(f.memberSettings.ROAs, ca.ROAConfig{Prefix: widePrefix})
+	require.ErrorContains(t, f.reloadMember(), "outside the resources")
+}
+
 func TestReloadAcceptsACertificateFileThatIsOlderThanThePublishedOne(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	path := f.memberSettings.CertificateFile.String()

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/ca/follower"
 	"pathseal.example/pathseal/internal/ca/lease"
 	"pathseal.example/pathseal/internal/ca/publisher"
@@ -65,6 +66,8 @@ type loadedFiles struct {
 	issuer *rpki.Issuer
 	// blankROAFileError refuses a reload. A CA that starts with it keeps its published ROAs.
 	blankROAFileError error
+	// previousROAs need not be within the resources: the CA stores a certificate without a removed prefix by itself.
+	previousROAs memberlog.ROAs
 }
 
 // Role is the part of a daemon that differs between the trust anchor and a member's CA.
@@ -247,10 +250,14 @@ func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
 		if files.issuer.Certificate.GetEnrolmentSKI() != n.GetEnrolmentSKI() {
 			return config.InputErrorf("%s: a certificate_file of another enrolment requires a restart", n.ConfigPath)
 		}
+		previous := n.files.Load()
+		isFileNewer := files.issuer.Certificate.NotBefore.After(n.GetIssuer().Certificate.NotBefore) &&
+			!files.issuer.Certificate.Equal(previous.issuer.Certificate.Certificate)
+		if !isFileNewer {
+			files.previousROAs = previous.Version.ROAs
+		}
 		published := *files // certificate_file may be older than the published certificate.
 		published.issuer = n.GetIssuer()
-		isFileNewer := files.issuer.Certificate.NotBefore.After(published.issuer.Certificate.NotBefore) &&
-			!files.issuer.Certificate.Equal(n.files.Load().issuer.Certificate.Certificate)
 		if err := files.checkResources(); err != nil && (isFileNewer || published.checkResources() != nil) {
 			return err
 		}
