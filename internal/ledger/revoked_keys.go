@@ -15,6 +15,7 @@ type RevokedKey struct {
 	// ViewCause is Cause, unless that is CauseScheduled and the key may have been compromised since.
 	ViewCause Cause
 	// RevokedAt is when the certificate left the repository or, while it has not, the repository's time of the revocation.
+	// A scheduled revocation that a recovery had lost keeps its first time, so that the key's retirement does not start again.
 	RevokedAt time.Time
 }
 
@@ -140,6 +141,9 @@ func (s *State) GetRevocationTime(key *Key) time.Time {
 func (s *State) describeRevokedKey(key *Key, exposed exposure) RevokedKey {
 	position, entry := key.Revocation.Position, s.getRevocationEntry(key)
 	described := RevokedKey{*key, key.Cause, cmp.Or(key.GetEndOfValidity(), entry.Time)}
+	if entry.Imported && key.Cause == CauseScheduled {
+		described.RevokedAt = clock.SelectEarliestSet(described.RevokedAt, key.Revocation.At)
+	}
 	member := s.GetMember(key.Member)
 	switch {
 	case key.Cause != CauseScheduled:

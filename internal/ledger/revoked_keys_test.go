@@ -67,6 +67,20 @@ func TestEveryScheduledRevocationOfAMemberIsRetired(t *testing.T) {
 	}
 }
 
+func TestRestoredScheduledRevocationKeepsItsTime(t *testing.T) {
+	revokedAt := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	entry := Entry{Kind: KindKeyPublished, Time: revokedAt.Add(-time.Hour), Member: 1, ASN: 1, Router: "r1", SKI: model.SKI{1}}
+	state := new(State).ApplyEntries(entry)
+	entry.Time = revokedAt.Add(time.Hour)
+	restored := entry
+	restored.Kind, restored.Cause, restored.OccurredAt, restored.Imported = KindKeyRevoked, CauseScheduled, revokedAt, true
+	entry.Kind = KindKeyWithdrawn
+	for _, next := range []Entry{restored, entry} {
+		state = state.ApplyEntries(next)
+		require.Equal(t, revokedAt, listRevokedKeys(state, 0)[0].RevokedAt, "after %s", next.Kind)
+	}
+}
+
 func TestLatestEndOfOriginsCounts(t *testing.T) {
 	// A returning replica restores an earlier end.
 	state := new(State).ApplyEntries(Entry{Kind: KindOriginsEnded, Member: 1, Subject: "7"},
