@@ -121,7 +121,7 @@ func (c *logChecker) evaluateSession(event *transition.Event) {
 }
 
 // mayUseFallback reports whether faults have recently cut router off for a cycle, since its view can be a cycle older,
-// or from before the publication of a key that signs now. The latter needs a pending route on the session since that publication.
+// or have kept it from a key that signs now. The latter needs a pending route on the session since that key's publication.
 // Only the log of router has lastPendingAt, so the check of the session's other end passes the current time.
 func (c *logChecker) mayUseFallback(router *inventory.Node, lastPendingAt time.Time) bool {
 	periods, start := c.cutOffPeriods[router], c.now.Add(-c.processingTime)
@@ -130,12 +130,23 @@ func (c *logChecker) mayUseFallback(router *inventory.Node, lastPendingAt time.T
 	}
 	cutOffAt := periods[periods.findIndex(start)].Start
 	for _, k := range c.keys {
-		if k.publication.acknowledgedAt.After(cutOffAt) && !k.activatedAt.IsZero() && k.activatedAt.Before(c.now) &&
+		if c.isKeptFromKey(router, k, cutOffAt) && !k.activatedAt.IsZero() && k.activatedAt.Before(c.now) &&
 			lastPendingAt.After(k.publication.requestedAt.Add(-c.clockSkew)) {
 			return true
 		}
 	}
 	return periods.hasLongPeriod(c.cycle, start, c.now)
+}
+
+// isKeptFromKey reports whether router could not get k before cutOffAt. Without push, its caches read a key up to a cycle late.
+// Only the log of router shows whether a view had k, and that log has the same end of the session.
+func (c *logChecker) isKeptFromKey(router *inventory.Node, k *key, cutOffAt time.Time) bool {
+	if k.publication.acknowledgedAt.After(cutOffAt) {
+		return true
+	}
+	_, wasHeld := c.keyAddedAt[k.KeyID]
+	return !c.inventory.Push && k.publication.acknowledgedAt.After(cutOffAt.Add(-c.cycle)) && k.activatedAt.After(cutOffAt) &&
+		(router != c.router || !wasHeld)
 }
 
 // evaluateSigningKey leaves in signingReason why the router stopped or resumed signing.
