@@ -99,6 +99,9 @@ func TestEachMutationStillApplies(t *testing.T) {
 	for _, m := range slices.Concat(testMutants, packedTestMutants) {
 		t.Run(m.name, func(t *testing.T) { writeOverlay(t, m.edits) })
 	}
+	for _, m := range issueMutants {
+		t.Run(m.name, func(t *testing.T) { writeOverlay(t, m.edits) })
+	}
 }
 
 func TestAuditPassesOnTheUnmodifiedBuild(t *testing.T) {

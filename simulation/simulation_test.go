@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ import (
 )
 
 var (
-	profile      = flag.String("profile", string(scenario.ProfilePromised), "profile of TestNewSeeds: promised, unrestricted or rotations")
+	profile      = flag.String("profile", string(scenario.ProfilePromised), "for TestNewSeeds: promised, unrestricted, restores or rotations")
 	seedCount    = flag.Int("seeds", 0, "number of seeds that TestNewSeeds runs")
 	firstSeed    = flag.Uint64("seed", 0, "first seed of TestNewSeeds (default: a random one)")
 	scenarioPath = flag.String("scenario", "", "file that TestScenarioFile runs")
@@ -65,12 +66,12 @@ func runScenario(t *testing.T, s scenario.Scenario, shouldKeepDirectory func(str
 }
 
 // requireNoFinding prints a reduced scenario if s fails.
-func requireNoFinding(t *testing.T, s scenario.Scenario) {
+func requireNoFinding(t *testing.T, s scenario.Scenario) scenario.Result {
 	result := runScenario(t, s, func(_ string, result scenario.Result) bool { return *shouldKeep || len(result.Findings) > 0 })
-	t.Logf("%d steps, %v of virtual time, %d acknowledged commands, %d revoked keys",
-		len(s.Steps), result.VirtualDuration.Round(time.Second), result.AcknowledgedCount, result.RevokedKeyCount)
+	t.Logf("%d steps, %v of virtual time, %d acknowledged commands, %d revoked keys, %d returned writes",
+		len(s.Steps), result.VirtualDuration.Round(time.Second), result.AcknowledgedCount, result.RevokedKeyCount, result.ReturnedCount)
 	if len(result.Findings) == 0 {
-		return
+		return result
 	}
 	if rule := result.Findings[0].Rule; *shouldReduce && s.MinDuration == 0 {
 		s = scenario.Reduce(s, func(candidate scenario.Scenario) bool {
@@ -85,6 +86,7 @@ func requireNoFinding(t *testing.T, s scenario.Scenario) {
 		t.Errorf("FINDING %s", finding)
 	}
 	t.Fatalf("save this scenario as FILE, and run it with 'make simulate SIMULATE=\"-scenario FILE\"':\n%s", s.Format())
+	return result
 }
 
 func runSeeds(t *testing.T, profile scenario.Profile, first uint64, count int) {
@@ -121,6 +123,21 @@ func TestFixedSeeds(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	runSeeds(t, scenario.ProfilePromised, 1, fixedSeedCount)
+}
+
+// TestNoRestoreOrRecoveryUndoesAWrite checks, against the model of holders, that no start, takeover or restore undoes a decision, that
+// no router accepts a key whose revocation it has, and that a recovery loses only the writes that no holder has.
+func TestNoRestoreOrRecoveryUndoesAWrite(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	var returnedCount atomic.Int64
+	t.Cleanup(func() { require.Positive(t, returnedCount.Load(), "writes that a holder had to return") })
+	for seed := uint64(1); seed <= 3; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			returnedCount.Add(int64(requireNoFinding(t, scenario.Generate(scenario.ProfileRestores, seed)).ReturnedCount))
+		})
+	}
 }
 
 // TestSavedScenarios runs the scenarios that have found bugs.

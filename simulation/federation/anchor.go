@@ -18,6 +18,9 @@ import (
 // standbyAnchorPort is above the ports of a lab.
 const standbyAnchorPort = "20000"
 
+// additionalASNOffset gives each network an ASN that no other has.
+const additionalASNOffset = 100
+
 // describeStandbyAnchor creates the files of a second trust anchor, which a lab lacks, and adds it to the loaded inventory.
 func (f *federation) describeStandbyAnchor() error {
 	first := f.lab.Nodes[slices.IndexFunc(f.lab.Nodes, func(n *inventory.Node) bool { return n.ID == inventory.TrustAnchorID })]
@@ -48,22 +51,80 @@ func (f *federation) sendAnchorCommand(arguments ...string) bool {
 	if !f.scenario.HasStandbyAnchor {
 		return f.sendCommand(nil, arguments...)
 	}
-	arguments = append(slices.Clone(arguments), "--credentials", f.lab.GetOperatorDirectory(identity.FederationASN))
-	for _, anchor := range f.listAnchors() {
-		arguments = append(arguments, "--server", anchor.APIAddress)
+	return f.sendCACommand(f.listAnchors(), arguments...)
+}
+
+// runDirectoryCommand runs 'federation command' for network asn in the directory of the first of anchors, or of the active trust anchor.
+func (f *federation) runDirectoryCommand(anchors []*node, command string, asn uint32, arguments ...string) bool {
+	if len(anchors) == 0 {
+		anchors = f.listAnchors()
 	}
+	arguments = append([]string{"federation", command, anchors[0].keyDirectory, "--asn", fmt.Sprint(asn)}, arguments...)
 	return f.countAcknowledgement(f.runCommand(commandCycleCount*f.cycle, nil, arguments...))
 }
 
-// revokeMember revokes network asn on the host of the active trust anchor.
-func (f *federation) revokeMember(asn uint32) {
+func (f *federation) getRevokedRegister(asn uint32) *register {
+	subject := fmt.Sprintf("AS%d has no certificate", asn)
+	return f.getMembersRegister(subject, func(members []api.Member) bool {
+		return !slices.ContainsFunc(members, func(member api.Member) bool { return member.ASN == asn && !member.Revoked })
+	})
+}
+
+func (f *federation) revokeMember(asn uint32, anchors []*node) {
 	var keys []api.Key
 	_, _ = f.fetchFromActiveCA(asn, api.PathKeys, &keys) // The model then checks fewer keys.
 	f.model.revokedMembers[asn] = true
-	err := f.runCommand(commandCycleCount*f.cycle, nil, "federation", "revoke", f.listAnchors()[0].keyDirectory, "--asn", fmt.Sprint(asn))
-	if f.countAcknowledgement(err) {
+	acknowledgeWrite, endWrite := f.beginWrite(), f.beginRegisterWrite(f.getRevokedRegister(asn), true)
+	active, startedAt := f.listAnchors()[0], time.Now()
+	wasServing := f.isRepositorySettled() && active.isSettled() && f.fetchJSON(active, api.PathMembers, nil) == nil
+	isAcknowledged := f.runDirectoryCommand(anchors, "revoke", asn)
+	isDisturbed := func(n *node) bool { return !n.isStableSince(startedAt) }
+	nodes := append(f.listNodes(identity.RoleRepo), active)
+	if !isAcknowledged && wasServing && !slices.ContainsFunc(nodes, isDisturbed) {
+		f.addFinding("revocation_refused", "'federation revoke' failed although every replica and the active trust anchor ran throughout")
+	}
+	if endWrite(isAcknowledged, nil); isAcknowledged {
 		for _, key := range keys {
-			f.model.addRevocation(key.SKI)
+			acknowledgeWrite(f.model.addRevocation(asn, key.SKI))
 		}
 	}
+}
+
+// certifyMember certifies the key in the directory of the first CA of network asn.
+func (f *federation) certifyMember(asn uint32, anchors []*node, flags ...string) bool {
+	path, memberDirectory := filepath.Join(f.directory, fmt.Sprint("request-", asn)), f.listMemberCAs(asn)[0].keyDirectory
+	return f.runCommand(time.Hour, nil, "member", "request", memberDirectory, "--asn", fmt.Sprint(asn), "--output", path) == nil &&
+		f.runDirectoryCommand(anchors, "certify", asn, append([]string{path, "--output", path + "-response", "--replace"}, flags...)...)
+}
+
+// toggleAdditionalASN reverses the last change of the ASNs of network asn.
+func (f *federation) toggleAdditionalASN(asn uint32, anchors []*node) {
+	additional := f.getMembersRegister(fmt.Sprintf("AS%d has an additional ASN", asn), func(members []api.Member) bool {
+		return slices.ContainsFunc(members, func(member api.Member) bool { return member.ASN == asn && !member.Revoked && len(member.ASNs) > 1 })
+	})
+	additional.memberASN = asn
+	additional.mutex.Lock()
+	defer additional.mutex.Unlock()
+	isAdded, revoked := !additional.getLastWrite().value, f.getRevokedRegister(asn)
+	wasRevoked, isCertain := f.getExpectedValue(revoked)
+	endWrite, lossCount := f.beginRegisterWrite(additional, isAdded), f.model.lossCount
+	isAcknowledged := f.certifyMember(asn, anchors, "--additional-asn", map[bool]string{true: fmt.Sprint(asn + additionalASNOffset)}[isAdded])
+	if endWrite(isAcknowledged, nil); isAcknowledged && wasRevoked && isCertain && f.model.lossCount == lossCount {
+		f.addFinding("revoked_member_certified", "'federation certify' succeeded for the revoked key of AS%d", asn)
+	}
+}
+
+// replaceCAKey runs 'ca rollover' with flags for network asn. Once that succeeds, the key that the trust anchor listed must stay ended.
+func (f *federation) replaceCAKey(asn uint32, flags []string) {
+	var members []api.Member
+	_ = f.fetchJSON(f.listAnchors()[0], api.PathMembers, &members) // The model then has no key to check.
+	endWrite := func(bool, *node) {}
+	if index := slices.IndexFunc(members, func(member api.Member) bool { return member.ASN == asn && !member.Revoked }); index >= 0 {
+		ski := members[index].SKI
+		subject := fmt.Sprintf("CA key %s of AS%d is replaced", ski, asn)
+		endWrite = f.beginRegisterWrite(f.getMembersRegister(subject, func(members []api.Member) bool {
+			return !slices.ContainsFunc(members, func(member api.Member) bool { return member.SKI == ski && !member.Revoked })
+		}), true)
+	}
+	endWrite(f.sendCommand(nil, append([]string{"ca", "rollover", fmt.Sprint(asn)}, flags...)...), nil)
 }

@@ -1,12 +1,8 @@
 package federation
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"pathseal.example/pathseal/internal/node/api"
@@ -23,6 +19,15 @@ func (f *federation) sendCommand(output any, arguments ...string) bool {
 	return f.countAcknowledgement(f.runCommand(commandCycleCount*f.cycle, output, arguments...))
 }
 
+// sendCACommand is sendCommand for cas alone, with the credentials of their network's operator.
+func (f *federation) sendCACommand(cas []*node, arguments ...string) bool {
+	arguments = append(slices.Clone(arguments), "--credentials", f.lab.GetOperatorDirectory(cas[0].ASN))
+	for _, ca := range cas {
+		arguments = append(arguments, "--server", ca.APIAddress)
+	}
+	return f.countAcknowledgement(f.runCommand(commandCycleCount*f.cycle, nil, arguments...))
+}
+
 func (f *federation) countAcknowledgement(err error) bool {
 	if err == nil {
 		f.result.AcknowledgedCount++
@@ -32,7 +37,7 @@ func (f *federation) countAcknowledgement(err error) bool {
 
 // runOperatorStep tells the model what was acknowledged. A command that fails may or may not take effect.
 func (f *federation) runOperatorStep(step scenario.Step, router *node, nodes []*node) error {
-	if router == nil && slices.Contains(scenario.KeyActions, step.Action) {
+	if router == nil && (slices.Contains(scenario.KeyActions, step.Action) || step.Action == scenario.ActionCertify) {
 		return fmt.Errorf("action %q needs a router", step.Action)
 	}
 	switch step.Action {
@@ -45,11 +50,13 @@ func (f *federation) runOperatorStep(step scenario.Step, router *node, nodes []*
 	case scenario.ActionOrder:
 		f.orderReplacement(step.Flags)
 	case scenario.ActionRevokeMember:
-		f.revokeMember(router.ASN)
+		f.revokeMember(router.ASN, nodes)
+	case scenario.ActionCertify:
+		f.toggleAdditionalASN(router.ASN, nodes)
 	case scenario.ActionCARollover:
 		flags := []string{"--wait", "--staging", (f.cycle / 5).String()}
 		if router != nil {
-			f.sendCommand(nil, append([]string{"ca", "rollover", fmt.Sprint(router.ASN)}, flags...)...)
+			f.replaceCAKey(router.ASN, flags)
 			break
 		}
 		command := []string{"ca", "rollover", f.listAnchors()[0].Name}
@@ -60,14 +67,36 @@ func (f *federation) runOperatorStep(step scenario.Step, router *node, nodes []*
 	case scenario.ActionTakeover:
 		f.takeOver(router)
 	case scenario.ActionFreeze, scenario.ActionResume:
-		send := func() bool { return f.sendCommand(nil, "schedule", string(step.Action)) }
-		f.model.freeze.writeValue(step.Action == scenario.ActionFreeze, send)
+		f.changeFreeze(step.Action, router)
 	case scenario.ActionToggleROA:
 		return f.toggleROA(nodes)
+	case scenario.ActionChangeROA:
+		f.changeROA()
+	case scenario.ActionReload:
+		f.reloadUnchangedFiles(nodes)
 	default:
 		return fmt.Errorf("unknown action %q", step.Action)
 	}
 	return nil
+}
+
+// changeFreeze sends action to the network of router or, if that is nil, to every network.
+func (f *federation) changeFreeze(action scenario.Action, router *node) {
+	var isAcknowledged bool
+	for _, ca := range f.listNodes(identity.RoleCA) {
+		if ca.ASN != identity.FederationASN && !ca.Standby && (router == nil || router.ASN == ca.ASN) {
+			freeze := f.getFreezeRegister(ca.ASN)
+			freeze.mutex.Lock()
+			defer freeze.mutex.Unlock()
+			endWrite := f.beginRegisterWrite(freeze, action == scenario.ActionFreeze)
+			defer func() { endWrite(isAcknowledged, nil) }()
+		}
+	}
+	if router == nil {
+		isAcknowledged = f.sendCommand(nil, "schedule", string(action))
+	} else {
+		isAcknowledged = f.sendCACommand(f.listMemberCAs(router.ASN), "schedule", string(action))
+	}
 }
 
 func (f *federation) revokeSigningKey(router *node, flags []string) {
@@ -76,9 +105,16 @@ func (f *federation) revokeSigningKey(router *node, flags []string) {
 		return
 	}
 	arguments := append([]string{"key", "revoke", status.SigningSKI.String()}, flags...)
-	if isFederation := slices.Contains(flags, "--as-federation"); isFederation && f.sendAnchorCommand(arguments...) ||
-		!isFederation && f.sendCommand(nil, arguments...) {
-		f.model.addRevocation(status.SigningSKI)
+	acknowledgeWrite, startedAt, isFederation := f.beginWrite(), time.Now(), slices.Contains(flags, "--as-federation")
+	if isFederation && f.sendAnchorCommand(arguments...) || !isFederation && f.sendCommand(nil, arguments...) {
+		acknowledgeWrite(f.model.addRevocation(router.ASN, status.SigningSKI))
+		return
+	}
+	// A recovery may have lost the key, and a command for the trust anchors alone may not know the replicas.
+	stable := slices.DeleteFunc(f.listNodes(identity.RoleRepo), func(n *node) bool { return !n.isStableSince(startedAt) })
+	if len(stable) >= replicaMajority && f.model.lossCount == 0 && !f.model.revokedMembers[router.ASN] &&
+		(!isFederation || !f.scenario.HasStandbyAnchor) {
+		f.addFinding("revocation_refused", "'key revoke' failed although %d replicas ran throughout", len(stable))
 	}
 }
 
@@ -99,62 +135,38 @@ func (f *federation) takeOver(router *node) {
 func (f *federation) startRollover(router *node, flags ...string) bool {
 	var rollover api.Rollover
 	f.model.pendingRolloverCounts[router]++
+	acknowledgeWrite := f.beginWrite()
+	endWrite := f.beginRegisterWrite(f.getQuarantineRegister(router), slices.Contains(flags, "--quarantine"))
 	isAcknowledged := f.sendCommand(&rollover, append([]string{"rollover", "start", router.Name}, flags...)...)
 	f.model.pendingRolloverCounts[router]--
 	f.model.rolloverCounts[router]++
-	if isAcknowledged && (rollover.Durable || rollover.IsFinished()) && !rollover.OldSKI.IsZero() {
-		f.model.replacedKeys = append(f.model.replacedKeys, rollover.OldSKI)
+	isDurable := isAcknowledged && (rollover.Durable || rollover.IsFinished())
+	endWrite(isDurable, nil)
+	if isDurable && !rollover.OldSKI.IsZero() {
+		request := &write{kind: kindProgress, asn: router.ASN}
+		if rollover.Emergency {
+			request.kind = kindEvent
+		}
+		acknowledgeWrite(request)
+		f.model.replacedKeys = append(f.model.replacedKeys, replacedKey{rollover.OldSKI, request})
 	}
 	for _, ski := range rollover.RevokedSKIs {
-		f.model.addRevocation(ski)
+		acknowledgeWrite(f.model.addRevocation(router.ASN, ski))
 	}
 	return isAcknowledged
 }
 
 func (f *federation) quarantineRouter(router *node, duration time.Duration) {
-	expectedCount := f.model.rolloverCounts[router] + 1
+	lossCount, expectedCount := f.model.lossCount, f.model.rolloverCounts[router]+1
 	isAcknowledged := f.startRollover(router, "--emergency", "--quarantine", "--wait")
 	time.Sleep(duration)
 	var status api.RouterStatus
-	isUndisturbed := f.model.rolloverCounts[router] == expectedCount && f.model.pendingRolloverCounts[router] == 0
+	isUndisturbed := f.model.rolloverCounts[router] == expectedCount && f.model.pendingRolloverCounts[router] == 0 &&
+		(!f.tracksHolders() || f.model.lossCount == lossCount)
 	if isAcknowledged && isUndisturbed && f.fetchJSON(router, api.PathRouterStatus, &status) == nil {
 		if _, isRevoked := f.model.revocations[status.SigningSKI]; !isRevoked && !status.SigningSKI.IsZero() {
 			f.addFinding("quarantine_lost", "%s signs with %s during an acknowledged quarantine", router.Name, status.SigningSKI)
 		}
 	}
 	f.startRollover(router)
-}
-
-// toggleROA edits the ROA file of each of cas and reloads it. The change counts as acknowledged once a view has it.
-func (f *federation) toggleROA(cas []*node) (err error) {
-	f.model.hasExtraROA.mutex.Lock()
-	isAdded := !f.model.hasExtraROA.value
-	f.model.hasExtraROA.mutex.Unlock()
-	f.model.hasExtraROA.writeValue(isAdded, func() bool {
-		isReloaded := true
-		for _, ca := range cas {
-			path, line := filepath.Join(ca.keyDirectory, "roas.txt"), fmt.Sprintf("%s 24 64499\n", getPrefix(ca.ASN, 0))
-			content, readErr := os.ReadFile(path)
-			text := strings.ReplaceAll(string(content), line, "")
-			if isAdded {
-				text += line
-			}
-			err = errors.Join(err, readErr, os.WriteFile(path, []byte(text), 0o600))
-			isReloaded = f.sendCommand(nil, "config", "reload", "ca", ca.Name) && isReloaded
-		}
-		for deadline := time.Now().Add(f.cycle); isReloaded && time.Now().Before(deadline); time.Sleep(time.Second) {
-			for _, router := range f.listNodes(identity.RoleRouter) {
-				var status api.RouterStatus
-				if router.Signing && f.fetchJSON(router, api.PathRouterStatus, &status) == nil && router.showsROA(status, isAdded) {
-					return true
-				}
-			}
-		}
-		return false
-	})
-	return err
-}
-
-func (n *node) showsROA(status api.RouterStatus, isAdded bool) bool {
-	return status.View.ROACount-n.initialStatus.View.ROACount == map[bool]int{true: 1}[isAdded]
 }

@@ -23,8 +23,7 @@ var phases = []string{
 	api.PhaseQueued, api.PhasePublish, api.PhaseStage, api.PhaseSwitch, api.PhaseDrain, api.PhaseRevoke, api.PhasePurge, api.PhaseDone,
 }
 
-// backups maps a directory to its files.
-type backups map[string]map[string][]byte
+type backups map[*node]backup
 
 func (f *federation) runStep(id string, step scenario.Step) (err error) {
 	var nodes []*node
@@ -38,13 +37,11 @@ func (f *federation) runStep(id string, step scenario.Step) (err error) {
 		return fmt.Errorf("%s: the lab has no signing router %q", id, step.Router)
 	}
 	copies := backups{}
-	if step.Disk != "" && step.Disk != scenario.DiskWiped {
+	if step.HasBackup() {
 		time.Sleep(step.BackupAt.Duration())
 		for _, n := range append(f.listNodes(identity.RoleRepo), nodes...) {
-			for _, directory := range n.listDirectories() {
-				if copies[directory], err = readFiles(directory); err != nil {
-					return err
-				}
+			if copies[n], err = n.takeBackup(); err != nil {
+				return err
 			}
 		}
 	}
@@ -61,6 +58,12 @@ func (f *federation) runStep(id string, step scenario.Step) (err error) {
 	}
 	f.logf("START %s %s", id, step)
 	defer f.logf("END %s", id)
+	if slices.Contains(scenario.FaultActions, step.Action) {
+		for _, n := range nodes {
+			n.faultCount++
+			defer func() { n.faultCount, n.changedAt = n.faultCount-1, time.Now() }()
+		}
+	}
 	record := inventory.FaultRecord{ID: id, Nodes: step.Nodes, Scope: step.Scope, Disk: step.Disk}
 	switch step.Action {
 	case scenario.ActionStop, scenario.ActionCrash, scenario.ActionPowerLoss:
@@ -146,9 +149,12 @@ func (f *federation) fetchRolloverStatus(router *node) (api.RolloverStatus, erro
 func (f *federation) keepDown(step scenario.Step, nodes []*node, copies backups) error {
 	var group errgroup.Group
 	for _, n := range nodes {
-		group.Go(func() error { return errors.Join(n.stopNode(step.Action), n.replaceDisk(step.Disk, copies)) })
+		group.Go(func() error { return errors.Join(n.stopNode(step.Action), n.replaceDisk(step.Disk, copies[n])) })
 	}
 	err := group.Wait()
+	if step.Disk != "" && step.CountReplicas() > 0 {
+		f.loseWrites(replicaMajority, f.listNodes(identity.RoleRepo)...)
+	}
 	time.Sleep(step.Duration.Duration())
 	for _, n := range nodes {
 		f.releaseNode(n)
@@ -226,11 +232,12 @@ func (f *federation) recoverRepository(id string, step scenario.Step, copies bac
 		}
 		var err error
 		for _, n := range present {
-			err = errors.Join(err, n.stopNode(scenario.ActionCrash), n.replaceDisk(step.Disk, copies))
+			err = errors.Join(err, n.stopNode(scenario.ActionCrash), n.replaceDisk(step.Disk, copies[n]))
 		}
 		source := f.findLongestLog(slices.DeleteFunc(slices.Clone(present), func(n *node) bool {
 			return len(sourceNames) > 0 && !slices.Contains(sourceNames, n.Name)
 		}))
+		f.loseWrites(1, source)
 		arguments := []string{"repo", "recover", "--config", f.lab.ResolvePath(source.ConfigFile)}
 		if len(absent) > 0 {
 			arguments = append(arguments, "--without", strings.Join(absentNames, ","))

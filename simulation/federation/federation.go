@@ -76,6 +76,13 @@ func (f *federation) runScenario() error {
 		return err
 	}
 	f.startedAt = time.Now()
+	f.model.servingSince = f.startedAt.Add(-syncInterval)
+	f.getROARegister()
+	for _, router := range f.listNodes(identity.RoleRouter) {
+		if router.Signing { // Their registers must stay false without a command.
+			f.getFreezeRegister(router.ASN)
+		}
+	}
 	if f.scenario.PauseWhenIdle {
 		go f.pauseWhenIdle()
 	}

@@ -1,7 +1,6 @@
 package federation
 
 import (
-	"sync"
 	"time"
 
 	keymodel "pathseal.example/pathseal/internal/model"
@@ -11,9 +10,10 @@ import (
 type model struct {
 	cycle time.Duration
 	// revocations holds when a command or a CA first called each key revoked.
-	revocations map[keymodel.SKI]time.Time
+	revocations      map[keymodel.SKI]time.Time
+	revocationWrites map[keymodel.SKI]*write
 	// replacedKeys holds the old keys of durable rollovers, which must end up revoked.
-	replacedKeys []keymodel.SKI
+	replacedKeys []replacedKey
 	// signingKeys holds the keys with which each router was seen to sign, in order.
 	signingKeys map[*node][]keyUse
 	// rolloverCounts and pendingRolloverCounts count the ended and the running 'rollover start' commands.
@@ -21,8 +21,18 @@ type model struct {
 	// revokedMembers holds the networks that may be revoked. Their nodes are not judged.
 	revokedMembers map[uint32]bool
 	// servedAt is the last time at which the repository served, or had too few replicas.
-	servedAt            time.Time
-	freeze, hasExtraROA *register
+	servedAt  time.Time
+	registers []*register
+	// stored holds the writes that the repository must have, and lossCount counts the steps that may have removed some.
+	stored    writeSet
+	lossCount int
+	// servingSince is zero unless a majority of the replicas serves.
+	servingSince time.Time
+}
+
+type replacedKey struct {
+	ski     keymodel.SKI
+	request *write
 }
 
 type keyUse struct {
@@ -34,32 +44,21 @@ func newModel(cycle time.Duration) model {
 	return model{
 		cycle: cycle, revokedMembers: map[uint32]bool{},
 		revocations: map[keymodel.SKI]time.Time{}, signingKeys: map[*node][]keyUse{},
-		rolloverCounts: map[*node]int{}, pendingRolloverCounts: map[*node]int{}, freeze: &register{}, hasExtraROA: &register{},
+		rolloverCounts: map[*node]int{}, pendingRolloverCounts: map[*node]int{},
+		revocationWrites: map[keymodel.SKI]*write{}, stored: writeSet{},
 	}
 }
 
-func (m *model) addRevocation(ski keymodel.SKI) {
+// addRevocation returns the write that revokes the key ski of network asn.
+func (m *model) addRevocation(asn uint32, ski keymodel.SKI) *write {
 	if _, isKnown := m.revocations[ski]; !isKnown {
-		m.revocations[ski] = time.Now()
+		m.revocations[ski], m.revocationWrites[ski] = time.Now(), &write{kind: kindRevocation, asn: asn}
 	}
+	return m.revocationWrites[ski]
 }
 
 // isOverdue reports whether ski was revoked more than two cycles before instant.
 func (m *model) isOverdue(ski keymodel.SKI, instant time.Time) bool {
 	revokedAt, isRevoked := m.revocations[ski]
 	return isRevoked && instant.Sub(revokedAt) > 2*m.cycle
-}
-
-// register is a setting that one operator changes.
-type register struct {
-	mutex sync.Mutex
-	value bool
-	// isUncertain means that the last write failed, so that either value is right.
-	isUncertain bool
-}
-
-func (r *register) writeValue(value bool, send func() (isAcknowledged bool)) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.value, r.isUncertain = value, !send()
 }

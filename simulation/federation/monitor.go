@@ -30,6 +30,10 @@ type sample struct {
 // monitorRouters compares the routers with the model for the rest of the run.
 func (f *federation) monitorRouters() {
 	for range time.Tick(f.cycle / samplesPerCycle) {
+		if f.tracksHolders() {
+			f.propagateWrites()
+			f.checkRegisters(false)
+		}
 		f.checkRouters()
 	}
 }
@@ -58,15 +62,20 @@ func (f *federation) checkRouters() {
 }
 
 // checkAvailability requires service from the repository while all replicas but one run, unless a step does more than stop them.
+// Once a majority has restarted, the cold start may need all of them.
 func (f *federation) checkAvailability() {
-	runningCount, isServing := 0, false
+	runningCount, restartedCount, isServing := 0, 0, false
 	for _, replica := range f.listNodes(identity.RoleRepo) {
+		if replica.hasBeenStopped {
+			restartedCount++
+		}
 		var status api.RepoStatus
 		if f.fetchJSON(replica, api.PathRepoStatus, &status) == nil {
 			runningCount, isServing = runningCount+1, isServing || status.Reason == ""
 		}
 	}
-	if isServing || runningCount < scenario.ReplicaCount-1 || f.model.servedAt.IsZero() {
+	if isServing || runningCount < scenario.ReplicaCount-1 || runningCount < scenario.ReplicaCount && restartedCount >= replicaMajority ||
+		f.model.servedAt.IsZero() {
 		f.model.servedAt = time.Now()
 	} else if time.Since(f.model.servedAt) > 2*f.cycle && !f.scenario.HasStep(func(step scenario.Step) bool {
 		return step.Action == scenario.ActionRecover || step.CountReplicas() > 0 && (step.Disk+step.Scope != "" || step.OffsetSeconds != 0)
@@ -80,10 +89,13 @@ func (f *federation) recordStatus(n *node) {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	status, err := f.lab.FetchStatus(ctx, n.Node)
-	status.RevokedKeys = slices.DeleteFunc(status.RevokedKeys, func(id keymodel.KeyID) bool { return !f.model.revocations[id.SKI].IsZero() })
-	for _, id := range status.RevokedKeys {
-		f.model.addRevocation(id.SKI)
-	}
+	status.RevokedKeys = slices.DeleteFunc(status.RevokedKeys, func(id keymodel.KeyID) bool {
+		isKnown := !f.model.revocations[id.SKI].IsZero()
+		if revocation := f.model.addRevocation(n.ASN, id.SKI); n.isStableSince(status.Start) {
+			n.writes.addWrite(revocation)
+		}
+		return isKnown
+	})
 	if err == nil && (status.ViewState != "" || len(status.RevokedKeys) > 0) {
 		if err := f.lab.AppendStatus(status); err != nil {
 			f.addFinding("simulator_error", "%v", err)
@@ -98,9 +110,7 @@ func (f *federation) sampleRouter(router *node, startedAt time.Time) *sample {
 		return nil
 	}
 	f.checkKeyAge(router, s.status.SigningSKI)
-	if s.status.View.State == stateFresh {
-		f.checkRevokedKeys(router, startedAt)
-	}
+	f.checkRevokedKeys(router, s.status.View, startedAt)
 	for _, network := range f.lab.Networks {
 		var detail api.RouteDetail
 		if f.scenario.Profile == scenario.ProfileUnrestricted {
@@ -144,16 +154,29 @@ func (f *federation) holdsKey(router *node, ski keymodel.SKI) (isHeld bool, err 
 	return len(usage.ASNs) > 0, err
 }
 
-// checkRevokedKeys requires that a view that was fresh at startedAt lacks each overdue key.
-func (f *federation) checkRevokedKeys(router *node, startedAt time.Time) {
-	process := router.process
+// checkRevokedKeys requires that a view that was fresh at startedAt lacks each overdue key, and that no view of router has a key
+// whose record is on its disk.
+func (f *federation) checkRevokedKeys(router *node, view api.ViewStatus, startedAt time.Time) {
+	process, isFresh := router.process, view.State == stateFresh
 	for _, ski := range slices.SortedFunc(maps.Keys(f.model.revocations), func(a, b keymodel.SKI) int { return bytes.Compare(a[:], b[:]) }) {
-		if !f.model.isOverdue(ski, startedAt) {
+		revocation, isOverdue := f.model.revocationWrites[ski], f.model.isOverdue(ski, startedAt)
+		isPurged := isFresh && isOverdue &&
+			(!f.tracksHolders() || f.model.stored.hasWrite(revocation) && startedAt.Sub(f.model.stored[revocation]) > 2*f.cycle)
+		hasRecord := router.writes.hasWrite(revocation)
+		canReadRecord := f.tracksHolders() && f.hasRecordFromCache(router, view, revocation)
+		if !isPurged && !hasRecord && !canReadRecord {
 			continue
 		}
-		if isHeld, _ := f.holdsKey(router, ski); isHeld && router.process == process {
+		switch isHeld, err := f.holdsKey(router, ski); {
+		case err != nil || router.process != process:
+		case isHeld && isPurged:
 			f.addFinding("revoked_key_valid", "the fresh view of %s holds %s, revoked at %v",
 				router.Name, ski, f.model.revocations[ski].Sub(f.startedAt))
+		case isHeld && hasRecord:
+			f.addFinding("revoked_key_accepted_again", "%s has had the record of %s since %v, and its %s view holds that key",
+				router.Name, ski, router.writes[revocation].Sub(f.startedAt), view.State)
+		case canReadRecord && (isOverdue || isFresh && !isHeld): // Until then a retired key may stay.
+			router.writes.addWrite(revocation)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -36,8 +37,26 @@ type node struct {
 	// process is nil while the node is down.
 	process               *virtual.Process
 	downCount, pauseCount int
+	hasBeenStopped        bool
 	// initialStatus is a router's status at the first convergence.
 	initialStatus *api.RouterStatus
+	// faultCount counts the steps that affect the node now. changedAt is the last end of one, or start of the process.
+	faultCount int
+	changedAt  time.Time
+	diskModel
+}
+
+// diskModel is what the model knows about a node's disk.
+type diskModel struct {
+	writes writeSet
+	// hasUnappliedEdit means that the ROA file of a CA may differ from the version that it last applied.
+	hasUnappliedEdit bool
+}
+
+// backup is a copy of a node's disk. files maps a directory to its files.
+type backup struct {
+	files map[string]map[string][]byte
+	diskModel
 }
 
 func getPrefix(asn uint32, index int) netip.Prefix {
@@ -45,7 +64,7 @@ func getPrefix(asn uint32, index int) netip.Prefix {
 }
 
 func (f *federation) addNode(description *inventory.Node) error {
-	n := &node{Node: description, dataDirectory: f.lab.ResolvePath(description.DataDirectory)}
+	n := &node{Node: description, dataDirectory: f.lab.ResolvePath(description.DataDirectory), diskModel: diskModel{writes: writeSet{}}}
 	if n.Role == identity.RoleCA {
 		n.keyDirectory = f.lab.ResolvePath(inventory.GetNetworkDirectory(n.ASN))
 	}
@@ -119,7 +138,7 @@ func (f *federation) startNode(n *node) {
 	process := n.machine.Start(func(ctx context.Context) {
 		cli.Execute(ctx, []string{string(n.Role), "run", "--config", f.lab.ResolvePath(n.ConfigFile)}, &output, &output)
 	})
-	n.process = process
+	n.process, n.changedAt = process, time.Now()
 	if n.pauseCount > 0 {
 		process.Pause()
 	}
@@ -138,7 +157,7 @@ func (f *federation) startNode(n *node) {
 
 // stopNode keeps n down until the matching releaseNode.
 func (n *node) stopNode(action scenario.Action) (err error) {
-	n.downCount++
+	n.downCount, n.hasBeenStopped = n.downCount+1, true
 	process := n.process
 	if action == scenario.ActionPowerLoss {
 		err = n.machine.PowerOff()
@@ -165,19 +184,34 @@ func (n *node) listDirectories() []string {
 	return slices.DeleteFunc([]string{n.dataDirectory, n.keyDirectory}, func(directory string) bool { return directory == "" })
 }
 
-// replaceDisk gives the stopped node its files in copies, in the way that disk names. A wipe spares a CA's keys.
-func (n *node) replaceDisk(disk string, copies backups) (err error) {
+func (n *node) takeBackup() (saved backup, err error) {
+	saved = backup{map[string]map[string][]byte{}, diskModel{maps.Clone(n.writes), n.hasUnappliedEdit}}
 	for _, directory := range n.listDirectories() {
-		if disk == "" || disk == scenario.DiskWiped && directory == n.keyDirectory {
+		if saved.files[directory], err = readFiles(directory); err != nil {
+			break
+		}
+	}
+	return saved, err
+}
+
+// replaceDisk gives the stopped node the files of saved, in the way that disk names. A wipe spares a CA's keys.
+func (n *node) replaceDisk(disk string, saved backup) (err error) {
+	if disk == "" {
+		return nil
+	}
+	n.diskModel = diskModel{writeSet{}, saved.hasUnappliedEdit || disk == scenario.DiskDataRestored}
+	maps.Copy(n.writes, saved.writes)
+	for _, directory := range n.listDirectories() {
+		if directory == n.keyDirectory && (disk == scenario.DiskWiped || disk == scenario.DiskDataRestored) {
 			continue
 		}
 		current, readErr := readFiles(directory)
 		for name := range current {
-			if _, isKept := copies[directory][name]; !isKept || disk != scenario.DiskRolledBack {
+			if _, isKept := saved.files[directory][name]; !isKept || disk != scenario.DiskRolledBack {
 				err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
 			}
 		}
-		err = errors.Join(err, readErr, writeFiles(directory, copies[directory]), n.machine.FlushDisk())
+		err = errors.Join(err, readErr, writeFiles(directory, saved.files[directory]), n.machine.FlushDisk())
 	}
 	return err
 }

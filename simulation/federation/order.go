@@ -23,7 +23,11 @@ func (f *federation) orderReplacement(flags []string) {
 			skis = append(skis, keys.StandbySKI)
 		}
 	}
+	order, acknowledgeWrite := &write{asn: identity.FederationASN}, f.beginWrite()
 	if f.sendAnchorCommand(append([]string{"rollover", "start", "--all", "--emergency", "--as-federation"}, flags...)...) {
-		f.model.replacedKeys = append(f.model.replacedKeys, slices.DeleteFunc(skis, keymodel.SKI.IsZero)...)
+		acknowledgeWrite(order)
+		for _, ski := range slices.DeleteFunc(skis, keymodel.SKI.IsZero) {
+			f.model.replacedKeys = append(f.model.replacedKeys, replacedKey{ski, order})
+		}
 	}
 }

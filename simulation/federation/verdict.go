@@ -18,11 +18,14 @@ import (
 
 // judgeFinalState runs after the last step.
 func (f *federation) judgeFinalState() error {
-	if f.scenario.CanLoseWrites() {
+	if f.scenario.CanLoseWrites() || f.tracksHolders() {
 		time.Sleep(f.cycle)
 		if err := f.recoverIfNeeded(); err != nil {
 			return err
 		}
+	}
+	if f.tracksHolders() { // The holders settle and return their writes, and the monitor checks those before a quarantine is ended.
+		time.Sleep(4 * syncInterval)
 	}
 	conditions := f.waitForConvergence()
 	// After a cycle, each cache has read the repository and the monitor has seen the last revocation.
@@ -98,6 +101,19 @@ func (f *federation) checkConvergence(n *node) error {
 	} else if n.Role != identity.RoleRouter {
 		return f.fetchJSON(n, daemon.ReadyPath, nil)
 	}
+	keys, keysErr := api.RolloverStatus{}, error(nil)
+	if n.Signing {
+		keys, keysErr = f.fetchRolloverStatus(n)
+	}
+	if keys.Quarantined { // A fault has made the rollover after the quarantine fail, or a recovery has lost it.
+		f.startRollover(n)
+		return fmt.Errorf("the quarantine has not ended")
+	}
+	// If every holder has lost a revocation, the routers that have its record still refuse the key.
+	if revocation := f.model.revocationWrites[keys.ActiveSKI]; f.tracksHolders() && revocation != nil && !f.model.stored.hasWrite(revocation) {
+		f.startRollover(n, "--emergency", "--all-keys", "--wait")
+		return fmt.Errorf("the active key %s has been revoked", keys.ActiveSKI)
+	}
 	var status api.RouterStatus
 	switch err := f.fetchJSON(n, api.PathRouterStatus, &status); {
 	case err != nil:
@@ -110,14 +126,8 @@ func (f *federation) checkConvergence(n *node) error {
 		return fmt.Errorf("the best routes are %+v, expected %+v", status.Routes.Best, n.initialStatus.Routes.Best)
 	case !n.Signing:
 		return nil
-	}
-	keys, err := f.fetchRolloverStatus(n)
-	switch {
-	case err != nil:
-		return err
-	case keys.Quarantined: // A fault has made the rollover after the quarantine fail.
-		f.startRollover(n)
-		return fmt.Errorf("the quarantine has not ended")
+	case keysErr != nil:
+		return keysErr
 	case status.View.State != stateFresh:
 		return fmt.Errorf("the view is %s", status.View.State)
 	case keys.Current != nil:
@@ -133,26 +143,30 @@ func (f *federation) checkConvergence(n *node) error {
 
 // checkDecisions compares the converged federation with the model.
 func (f *federation) checkDecisions() {
+	f.checkRegisters(true)
+	roa := f.getROARegister()
+	hasExtraROA, isCertain := f.getExpectedValue(roa)
+	for _, ca := range f.listMemberCAs(roa.asn) { // Either value is right, but the views must have that of the state.
+		if value, err := roa.readValue(ca); err == nil && !isCertain && f.tracksHolders() {
+			hasExtraROA, isCertain = value, true
+		}
+	}
 	for _, router := range f.listNodes(identity.RoleRouter) {
 		if !router.Signing || f.model.revokedMembers[router.ASN] {
 			continue
 		}
-		for _, ski := range f.model.replacedKeys {
-			if isHeld, err := f.holdsKey(router, ski); isHeld && f.model.revocations[ski].IsZero() || err != nil {
+		for _, key := range f.model.replacedKeys {
+			isHeld, err := f.holdsKey(router, key.ski)
+			if isHeld && f.model.revocations[key.ski].IsZero() && f.isRequired(key.request) || err != nil {
 				f.addFinding("rollover_lost", "the view of %s holds %s, which a durable rollover should have revoked (error: %v)",
-					router.Name, ski, err)
+					router.Name, key.ski, err)
 			}
 		}
-		keys, err := f.fetchRolloverStatus(router)
-		if freeze := f.model.freeze; !freeze.isUncertain && (keys.Frozen != freeze.value || err != nil) {
-			f.addFinding("freeze_lost", "frozen is %t for %s, expected %t (error: %v)", keys.Frozen, router.Name, freeze.value, err)
-		}
 		var status api.RouterStatus
-		err = f.fetchJSON(router, api.PathRouterStatus, &status)
-		if roa := f.model.hasExtraROA; !roa.isUncertain && len(f.model.revokedMembers) == 0 &&
-			(!router.showsROA(status, roa.value) || err != nil) {
+		err := f.fetchJSON(router, api.PathRouterStatus, &status)
+		if isCertain && len(f.model.revokedMembers) == 0 && (!router.showsROA(status, hasExtraROA) || err != nil) {
 			f.addFinding("roa_change_lost", "%s has %d ROAs and began with %d; the extra ROA is expected: %t (error: %v)",
-				router.Name, status.View.ROACount, router.initialStatus.View.ROACount, roa.value, err)
+				router.Name, status.View.ROACount, router.initialStatus.View.ROACount, hasExtraROA, err)
 		}
 	}
 }

@@ -35,6 +35,10 @@ type generator struct {
 // Generate returns the scenario of seed.
 func Generate(profile Profile, seed uint64) Scenario {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, uint64(len(profile)))), Scenario: Scenario{Profile: profile, Seed: seed}}
+	if profile == ProfileRestores {
+		g.drawRestores()
+		return g.Scenario
+	}
 	// An idle federation costs CPU per second, not per cycle. So most scenarios have a short cycle.
 	switch draw := g.IntN(20); {
 	case profile == ProfileUnrestricted:
@@ -182,8 +186,9 @@ func (g *generator) addIndependentFaults(subject Router, command Step) {
 	}
 }
 
-// addReplicaOutages stops overlapping groups of replicas.
-func (g *generator) addReplicaOutages(_ Router, command Step) {
+// addReplicaOutages stops overlapping groups of replicas, and revokes the key of subject at some time after command.
+func (g *generator) addReplicaOutages(subject Router, command Step) {
+	g.Steps = append(g.Steps, g.drawCommand(ActionRevoke, subject, command.At+g.drawDuration(g.cycle/10, 3*g.cycle)))
 	for range 2 + g.IntN(2) {
 		fault := Step{Action: choose(g, ActionStop, ActionCrash, ActionPowerLoss, ActionPause), Nodes: g.drawReplicas(choose(g, 1, 1, 2, 3))}
 		fault.Duration = choose(g, g.drawDuration(time.Second, g.cycle), g.drawDuration(3*g.cycle, 6*g.cycle))
@@ -304,7 +309,7 @@ func (g *generator) aimFault(fault, command Step) Step {
 	default:
 		fault.At = command.At + choose(g, g.drawDuration(10*time.Millisecond, 5*time.Second), g.drawDuration(5*time.Second, 3*g.cycle))
 	}
-	if fault.Disk != "" && fault.Disk != DiskWiped {
+	if fault.HasBackup() {
 		fault.BackupAt = min(fault.At, command.At) - g.drawDuration(time.Second, g.cycle/3)
 	}
 	return fault
@@ -376,7 +381,7 @@ func (g *generator) drawRotations() {
 		}
 	}
 	for index := range g.Steps {
-		if step := &g.Steps[index]; step.Disk != "" && step.Disk != DiskWiped {
+		if step := &g.Steps[index]; step.HasBackup() {
 			step.BackupAt = step.At - g.drawDuration(time.Hour, day/3)
 		}
 	}

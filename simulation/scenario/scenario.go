@@ -30,26 +30,31 @@ const (
 	ProfileUnrestricted Profile = "unrestricted"
 	// ProfileRotations is ProfilePromised for 60 days, in which only the schedule starts rollovers.
 	ProfileRotations Profile = "rotations"
+	// ProfileRestores is any sequence of commands, crashes, restores and recoveries. Its model tracks which disks hold each write.
+	ProfileRestores Profile = "restores"
 )
 
 // Profiles lists the profiles.
-var Profiles = []Profile{ProfilePromised, ProfileUnrestricted, ProfileRotations}
+var Profiles = []Profile{ProfilePromised, ProfileUnrestricted, ProfileRotations, ProfileRestores}
 
 // Action is what a Step does.
 type Action string
 
 // The operator's commands. All name a Router, or the network through that router.
 const (
-	ActionRollover     Action = "rollover"    // Flags go to 'rollover start'
-	ActionQuarantine   Action = "quarantine"  // a rollover follows after Duration
-	ActionRevoke       Action = "revoke"      // the key with which Router signs; Flags go to 'key revoke'
-	ActionCARollover   Action = "ca_rollover" // of the trust anchor if Router is empty, then with the flag --finish too
-	ActionTakeover     Action = "takeover"    // of the trust anchor if Router is empty
-	ActionRevokeMember Action = "revoke_member"
-	ActionOrder        Action = "order" // a federation-wide emergency; Flags go to 'rollover start'
-	ActionFreeze       Action = "freeze"
+	ActionRollover     Action = "rollover"      // Flags go to 'rollover start'
+	ActionQuarantine   Action = "quarantine"    // a rollover follows after Duration
+	ActionRevoke       Action = "revoke"        // the key with which Router signs; Flags go to 'key revoke'
+	ActionCARollover   Action = "ca_rollover"   // of the trust anchor if Router is empty, then with the flag --finish too
+	ActionTakeover     Action = "takeover"      // of the trust anchor if Router is empty
+	ActionRevokeMember Action = "revoke_member" // in the directory of the trust anchor in Nodes, or of the active one
+	ActionCertify      Action = "certify"       // adds or removes an additional ASN, in the same directory
+	ActionOrder        Action = "order"         // a federation-wide emergency; Flags go to 'rollover start'
+	ActionFreeze       Action = "freeze"        // of every network if Router is empty
 	ActionResume       Action = "resume"
 	ActionToggleROA    Action = "toggle_roa" // adds or removes a ROA of the first network, in the files of Nodes
+	ActionChangeROA    Action = "change_roa" // adds or removes the same ROA by a command
+	ActionReload       Action = "reload"     // the unchanged files of Nodes, which are CAs of the first network
 )
 
 // KeyActions lists the commands that replace a router's key.
@@ -68,12 +73,19 @@ const (
 	ActionRecover Action = "recover"
 )
 
+// FaultActions lists the faults.
+var FaultActions = []Action{
+	ActionStop, ActionCrash, ActionPowerLoss, ActionPause, ActionPartition, ActionThrottle, ActionClock, ActionRecover,
+}
+
 // Values of Step.Disk.
 const (
 	DiskWiped    = "wiped"
 	DiskRestored = "restored" // to new files
 	// DiskRolledBack restores the files in place, like a disk image.
 	DiskRolledBack = "rolled_back"
+	// DiskDataRestored is DiskRestored without a CA's directory of keys and ROAs.
+	DiskDataRestored = "data_restored"
 )
 
 // Values of Step.Scope. Each but the first selects one kind of the nodes' connections.
@@ -170,6 +182,9 @@ func (s Step) String() string {
 	return string(text)
 }
 
+// HasBackup reports whether the step restores the backup of BackupAt.
+func (s Step) HasBackup() bool { return s.Disk != "" && s.Disk != DiskWiped }
+
 // CountReplicas returns how many of Nodes are replicas.
 func (s Step) CountReplicas() int {
 	return len(slices.DeleteFunc(slices.Clone(s.Nodes), func(id string) bool { return !strings.HasPrefix(id, "replica:") }))
@@ -215,6 +230,8 @@ type Result struct {
 	// AcknowledgedCount counts the commands that succeeded, and RevokedKeyCount the revocations that the model has checked.
 	AcknowledgedCount int `json:"acknowledged_count"`
 	RevokedKeyCount   int `json:"revoked_key_count"`
+	// ReturnedCount counts the writes that the repository had lost, and that the model then required from a holder.
+	ReturnedCount int `json:"returned_count"`
 }
 
 // ViolatesRule reports whether there is a finding for rule.
