@@ -52,3 +52,48 @@ At b2172c2, the scripts of bugs 38 and 63 to 65 again passed one run each with `
 | Test of bug 398 | It covers only a helper function. | `TestStandbyAnchorStoresCertificateDespiteKeyOfLostRollover` |
 
 Each added or changed test failed in a build in which the respective fix was removed or weakened.
+
+## The reproduction scripts after the redesigns
+
+A model review by a non-author of the redesigns, of the scripts that did not exit with 0 at 20031f27. None showed a new bug. "Adapted" means a copy with only the
+stated change, run once. "Relay" and "registry" name the designs ([relay](relay.md), [one fallback](one-fallback.md), [islands](island-gates.md); [logs](authority-logs.md),
+[records](revocation-records.md)). A replacement marked **new** was written for this review, and fails without its fix.
+
+| Script | Why it fails | Adapted copy | Replacement |
+|---|---|---|---|
+| `emergency-misses-key-of-former-name` | Relay: "a router outside the signer's island delays no gate". The former name's drain ends before the emergency, and `key list` omits a removed router. | Passes with a paused router of the island, and `key show` | `TestEmergencyEndsAfterTheRevocationOfAFormerKey` covers only the state machine. **New:** `TestEmergencyRevokesTheDrainingKeyOfTheRoutersFormerName` runs the CA. |
+| `key-report-omits-key-of-unconfirmed-switch` | Relay: "an island with a foreign session has an unknown extent". The script's observer makes the young standby wait two cycles, and the script allows 5 s. | Passes with 25 s for that step | The two `TestKeyOfAPreemptedSwitch…` tests; both fail without the fix. |
+| `keyless-router-waits-at-stage-gate` | Relay: the stopped router is outside the island, and `no_fallback` is deleted. | Passes with a cut-off router in the island | `TestStageGateStopsWaitingForTheFallbackOnceTheRouterHasNoUsableKey`: both of the script's losses, in 3 cycles instead of 13 |
+| `revoked-hop-blocks-all-routes-of-peer` | Relay: "a revoked key is rejected on every hop, a peer's own included". It is an exception to P5 in the manual. | | The opposite is required by `TestRevokedKeyOfThePeerIsRejected` and the script `peer-under-own-revoked-key-stays-in-use`. |
+| `retired-route-matches-valid-export-rule` | Relay: "a retired key changes only a label", with the same policy result. | Passes with that expectation, a blocked relay and `allow_fallback` | `TestRouteUnderRetiredKeyIsValidForExportRules` |
+| `reload-expires-retired-route` | Relay: the router is no longer cut off, and so holds the drain. | Passes with a blocked relay and `allow_fallback`: 1.50 cycles | `TestReloadAndPeerDrainKeepTheTimeoutOfARetiredKey`: 1.4 cycles instead of 1.3 |
+| `full-mesh-loses-routes-when-signing-resumes` | Relay: "a test that blocks only a router's caches no longer cuts it off". | | The script of that name. It has 2 rounds instead of 4, but forces the race with a backlog, and [loses every route](one-fallback.md#measurements) without the fix. It passed with 4 rounds, also with `--relay`. |
+| `reflector-clusters-lose-routes-in-rollover` | The same | | The script of that name. It has 3 rounds instead of 5, and failed in 3 of 3 runs without the fix (2,517 to 3,021 withdrawals). It passed with 5 rounds, also with `--relay`. |
+| `short-expire-interval-drops-routes` | Relay: each router has both caches of the federation. The script replaces two of the three. | Passes with all three replaced | None covered it. **New:** `TestRouterLeavesBGPsecBeforeAFreshViewExpires`, with the script's timers. `TestCutOffRouterLeavesBGPsecBeforeKeysExpire` has the sessions' part. |
+| `re-enrolment-forgets-unlisted-router` | Registry: "a new enrolment starts a new log, so it inherits nothing from an intruder". So there is no alarm; the router gets its key once it is listed. | | `TestUnlistedRouterOfAnEarlierEnrolmentIsNotEnrolledUntilItIsConfigured` |
+| `retired-root-successor-returns` | Registry: "`certify` and `revoke` are one commit each". The copy's `certify --replace` now ends the member's enrolment, so the renewal is rightly refused. | Passes with an operator of the copy | `TestRetiredTLSRootDoesNotReturnWithALaterIssue` also restarts the nodes. `TestSecondSuccessorOfALeakedRootIsNeverTrustedAgain` has a member under the copy's root. |
+| `duplicate-address-becomes-next-hop` | No fix can pass: Linux refuses the peer's address as a gateway ("Gateway can not be a local address") while a duplicate of it is listed. | | The script of that name requires the selection instead of the kernel route, and the same next hop. |
+| `previous-release-cache-keeps-revoked-key` | It runs v0.2.0 nodes, which the registry no longer serves. | Passes unchanged with v0.3.0 | The script of that name |
+| `upgrade-reports-member-revocation-twice` | The same | Passes with v0.3.0 and format 5 | The script of that name |
+| `suspected-at-dropped-by-previous-ca` | The same | The same | **New:** the script of that name. It accepts neither a warning nor a failed command, and fails if the time is not sent. |
+| `previous-release-peer-admits-revoked-route` | The same | With v0.3.0, no route under the revoked key is used. The peer's own routes are lost, as a standard peer's are. `--control` and `--degraded` pass unchanged. | `TestRevokedKeyOfThePeerIsRejected`: the router no longer asks such a peer for unsigned routes. |
+| `large-trust-update-stops-previous-release-router` | The same | Passes with v0.3.0 | None is needed: v0.3.0 has today's limit of 184 MiB. `TestExtendedSessionCarriesEveryExtension` sends 16 MiB. |
+| `standard-cache-router-loses-late-resigns` | Known issue 73 | | The script of that name, as an expected failure |
+| `igp-route-nexthop-object`, `reload-prefix-limit`, `takeover-fails-read-commands` | They failed once on a saturated disk, which was not traced. | They pass unchanged on tmpfs. | |
+| `random-faults` | Registry: records reach caches "at once", so a view can lack a revoked key that its serial still has. An edit while a CA has lost its disk needs `ca apply-config`. | See below | |
+| `random-paths` | [Cumulative attestations](router-memory.md), and known issue 319, on which v0.3.0 fails too | See below | `TestAttestationOmitsMembersThatThePeerLacksOnThatPath` |
+
+Ten scripts that exit with 0 had lost part of their fault. Two replace only two of a router's three caches, and eight block its caches but not the relay. All ten pass with the whole fault.
+
+**`random-faults`.** The copy lets a view or an RTR response lack a key of its serial only if that key is withdrawn later, and its revocation was requested before the sample.
+It runs `ca apply-config` if a CA that had a fault still raises `config_differs` after a reload. The seeds 9101 to 9110 then had no violation, with 374 faults.
+The first runs of two seeds had failed, and led to those rules: 9101 on scheduled revocations whose records preceded the selected cache's serial, and 9103 on a ROA that was removed while its CA had no disk.
+
+**`random-paths`.** The script requires that each member of an attestation is announced under exactly its hops, SKIs included. Two cases now differ:
+
+- The peer has the member with the same path under older keys, and its re-sign is still queued.
+- The member is withdrawn after the attestation was dequeued, and the withdrawal overtakes it (seed 9205, 4 of 33 runs).
+
+In both, the router had selected that route and exported it to that peer when it dequeued the attestation. So the peer gets no more than a re-sign at that moment would give it.
+The copy accepts a member that the peer has held on that set and path since the last convergence, and announces no withdrawn key again. It passed 60 s on each of the seeds 9205 and 9207 to 9213,
+and a stricter version on 9201 to 9204 and 9206. It fails if the router attests a member that it selects on another path. It does not decode batch signatures.
