@@ -102,6 +102,7 @@ var lifetimeCases = []faultCase{
 		time.Sleep(manifestLifetime + l.Cycle)
 		l.cutOffRouters("c")
 		restart()
+		l.waitForListeners("ca:64500")
 		l.requireEmergency("a", "")
 		l.probeReachability("a")
 	}},

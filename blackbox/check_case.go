@@ -35,6 +35,7 @@ func checkCase(r record) (map[string]*tally, routeLoss) {
 	c.checkSentKeys()
 	c.checkDowngrades()
 	c.checkServedOrigins()
+	c.checkSetRequests()
 	return c.tallies, c.measureLoss()
 }
 

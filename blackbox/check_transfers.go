@@ -5,6 +5,7 @@ package blackbox
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -39,9 +40,12 @@ func (c *checker) dateEmergencies() {
 }
 
 // mayHaveRevocationRecord reports whether a node may have a revocation record of key at instant.
-// An emergency's record can precede its CRL. Any other record needs the commit of its CRL.
+// A record precedes its CRL only in an emergency, or if the ledger's entry of a scheduled revocation does.
 func (c *checker) mayHaveRevocationRecord(key *routerKey, instant time.Time) bool {
 	if requestedAt, found := c.emergencyRequestedAt[key]; found && requestedAt.Before(instant) {
+		return true
+	}
+	if retiredAt, found := c.Retirements[strings.Fields(key.text)[0]]; found && retiredAt.Before(instant) {
 		return true
 	}
 	return key.revokedSerial != neverRevoked && c.isVisibleFrom(key.revokedSerial, instant)

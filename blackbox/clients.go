@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -17,6 +18,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -67,6 +69,9 @@ func (l *lab) runRTRSession(connection net.Conn, cache string) {
 			switch pduType {
 			case pduIPv4Prefix:
 				response.OriginChange += decodeOriginChange(body)
+				if change := decodePayloadChange(body); change.ASN >= firstElement {
+					response.PayloadChanges = append(response.PayloadChanges, change)
+				}
 			case pduRouterKey:
 				ski := body.readBytes(20)
 				asn := body.readInteger(4)
@@ -82,15 +87,17 @@ func (l *lab) runRTRSession(connection net.Conn, cache string) {
 
 // decodeOriginChange returns 1 or -1 if an IPv4 Prefix PDU announces or withdraws network a as the origin of coveredPrefix.
 func decodeOriginChange(body cursor) int {
-	flags := body[0]
-	bitCount := int(body[1])
-	maxLength := int(body[2])
-	prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte(body[4:8])), bitCount)
-	if binary.BigEndian.Uint32(body[8:]) != asnA || !prefix.Contains(coveredPrefix.Addr()) ||
-		coveredPrefix.Bits() < bitCount || coveredPrefix.Bits() > maxLength {
+	change, maxLength := decodePayloadChange(body), int(body[2])
+	if change.ASN != asnA || !change.Prefix.Contains(coveredPrefix.Addr()) ||
+		coveredPrefix.Bits() < change.Prefix.Bits() || coveredPrefix.Bits() > maxLength {
 		return 0
 	}
-	return 2*int(flags&1) - 1
+	return 2*int(body[0]&1) - 1
+}
+
+func decodePayloadChange(body cursor) payloadChange {
+	prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte(body[4:8])), int(body[1]))
+	return payloadChange{payload{prefix, binary.BigEndian.Uint32(body[8:])}, body[0]&1 == 1}
 }
 
 // fetchBody returns the body of a successful GET, or nil. A fault may cost an answer, so failures are not recorded.
@@ -109,6 +116,33 @@ func (l *lab) fetchBody(n node, path string) []byte {
 
 func (l *lab) fetchJSON(n node, path string, result any) bool {
 	return json.Unmarshal(l.fetchBody(n, path), result) == nil
+}
+
+// readRetirements fills Retirements from the ledger of the first replica.
+func (l *lab) readRetirements() {
+	retirements := map[string]time.Time{}
+	for after, position := 0, -1; after != position; {
+		var page struct {
+			Position, Next int
+			Entries        []struct {
+				SKI, Cause string
+				Time       time.Time
+			}
+		}
+		response, err := l.httpClient.Post("https://"+l.nodes[l.findNodeIndex("replica:0")].APIAddress+"/v1/ledger/entries", "application/json",
+			strings.NewReader(fmt.Sprintf(`{"kinds": ["key_revoked"], "after": %d, "limit": 1000}`, after)))
+		l.requireSuccess(err)
+		l.requireSuccess(errors.Join(json.NewDecoder(response.Body).Decode(&page), response.Body.Close()))
+		for _, entry := range page.Entries {
+			if entry.Cause == "scheduled" {
+				retirements[entry.SKI] = entry.Time
+			}
+		}
+		after, position = page.Next, page.Position
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.Retirements = retirements
 }
 
 // rrdpElement is any element of an RRDP file (RFC 8182).

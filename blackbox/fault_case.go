@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -72,6 +73,8 @@ func buildCaseTopology(script faultCase) *topology {
 type caseLab struct {
 	lab
 	ctx context.Context
+	// random follows the seed, and belongs to the goroutine of the script.
+	random *rand.Rand
 	// undoFunctions holds the result of each startFaults.
 	undoFunctions []func()
 	probeCount    int
@@ -89,13 +92,14 @@ func (l *caseLab) recordCase(c faultCase, binary, format string, seed uint64) {
 	l.Topology = buildCaseTopology(c)
 	l.Cycle *= time.Duration(max(c.cycleFactor, 1))
 	l.Topology.assignFormats(format, rand.New(rand.NewPCG(seed, 0)))
+	l.random = rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(format+c.name)))))
 	var cancel context.CancelFunc
 	l.ctx, cancel = context.WithCancel(context.Background())
 	defer l.stopLab(cancel)
 	defer l.undoFaults()
 	l.createLab(l.ctx, binary, c.initFlags)
 	for _, n := range l.nodes {
-		if n.Role != "ca" {
+		if n.Role != "ca" || n.HostedBy != "" {
 			continue
 		}
 		settings := c.caSettings + "\n" + string(l.readFile(n.ConfigFile))

@@ -20,7 +20,7 @@ func TestFaultCases(t *testing.T) {
 	t.Cleanup(func() { logCounts(t, totals) })
 	seed := drawSeed(t)
 	cases := slices.Concat(recoveryCases, fallbackCases, authorityCases, lifetimeCases,
-		ledgerCases, originCases, retirementCases, formatCases, kernelCases, revocationCases, islandCases)
+		ledgerCases, originCases, retirementCases, formatCases, kernelCases, revocationCases, islandCases, requestCases)
 	cases = append(cases, listRelayedCases(cases)...)
 	for _, format := range parseFormats(t, *caseFormatsFlag) {
 		for _, c := range cases {

@@ -34,6 +34,7 @@ type node struct {
 	ProtocolAddress string     `json:"protocol_address"`
 	RouterID        netip.Addr `json:"router_id"`
 	ConfigFile      string     `json:"config_file"`
+	HostedBy        string     `json:"hosted_by"`
 }
 
 // lab is a running lab with the checker's peers and clients attached.

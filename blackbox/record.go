@@ -35,9 +35,12 @@ type record struct {
 	Checkpoints []checkpoint
 	// FormatChanges are relative to each router's StartsPacked.
 	FormatChanges []formatChange
+	// Retirements maps the SKI of each key that the ledger has revoked on schedule to the time of that entry.
+	Retirements map[string]time.Time
 	// Only fault cases have the remaining lists.
-	Claims   []claim
-	Outcomes []outcome
+	Claims      []claim
+	Outcomes    []outcome
+	SetRequests []setRequest
 }
 
 // recorder collects a record from many goroutines.
@@ -132,7 +135,14 @@ type transfer struct {
 	Reset   bool
 	Changes []keyChange
 	// OriginChange is the number of payloads for coveredPrefix that the response announces, less those that it withdraws.
-	OriginChange int
+	OriginChange   int
+	PayloadChanges []payloadChange
+}
+
+// payloadChange is one IPv4 Prefix PDU with an origin from firstElement on.
+type payloadChange struct {
+	payload
+	Announce bool
 }
 
 // repositoryRead is one RRDP notification file.

@@ -82,6 +82,7 @@ func recordRound(l *lab, random *rand.Rand, format string, push bool) record {
 		}
 		converged = converged && l.runInterval(l.planInterval(name, random))
 	}
+	l.readRetirements()
 	return l.copyRecord()
 }
 
