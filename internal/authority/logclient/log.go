@@ -22,6 +22,9 @@ import (
 
 const maxPollWait = 20 * time.Second
 
+// ErrNotCommitted is the error of a Synchronize that has read the repository, and then failed to replay a fork or the outbox.
+var ErrNotCommitted = errors.New("earlier changes are not committed")
+
 // Options configures a Log.
 type Options[State any] struct {
 	ID         authority.ID
@@ -147,11 +150,17 @@ func (l *Log[State]) Synchronize(ctx context.Context) (View[State], error) {
 
 func (l *Log[State]) synchronize(ctx context.Context, wait time.Duration) (View[State], error) {
 	latest, err := l.copy.update(ctx, *l.repository.Load(), wait)
-	if err == nil && len(latest.chain.Forked) > 0 {
+	if err != nil {
+		return l.GetView(), err
+	}
+	if len(latest.chain.Forked) > 0 {
 		_, err = l.Commit(ctx, func(View[State]) (Change[State], error) { return Change[State]{}, nil })
 	}
 	if err == nil && l.options.GetSigner != nil && latest.view.Revision > 0 {
 		err = l.drainOutbox(ctx)
+	}
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrNotCommitted, err)
 	}
 	return l.GetView(), err
 }

@@ -202,9 +202,8 @@ func (h *hostLog) handleReplacement(request *http.Request) (api.ConfigChanges, e
 func (h *hostLog) synchronizeState(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, ca.RecordTimeout)
 	defer cancel()
-	previous := h.GetView()
-	view, err := h.Synchronize(ctx)
-	if err == nil || errors.Is(err, publication.ErrNoLogs) || view.RepositoryTime.After(previous.RepositoryTime) {
+	_, err := h.Synchronize(ctx)
+	if err == nil || errors.Is(err, publication.ErrNoLogs) || errors.Is(err, logclient.ErrNotCommitted) {
 		return nil
 	}
 	return fmt.Errorf("read the member's log: %w", err)
