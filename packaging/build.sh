@@ -12,7 +12,7 @@ get_version() {
 	if tag=$(git describe --tags --match 'v[0-9]*' 2>/dev/null); then
 		echo "${tag#v}" | tr - +
 	else
-		echo "0.3.0~git$(git rev-list --count HEAD).$(git rev-parse --short HEAD)"
+		echo "0.4.0~git$(git rev-list --count HEAD).$(git rev-parse --short HEAD)"
 	fi
 }
 
@@ -44,7 +44,7 @@ install_unit ca CAP_NET_BIND_SERVICE /etc/pathseal 'DevicePolicy=closed\nDeviceA
 for role in cache repo; do
 	install_unit "$role" CAP_NET_BIND_SERVICE
 done
-cp -r README.md CHANGELOG.md docs "$root/usr/share/doc/pathseal/"
+cp -r --parents README.md CHANGELOG.md docs knownissues/README.md "$root/usr/share/doc/pathseal/"
 cp LICENSE "$root/usr/share/doc/pathseal/copyright"
 
 for architecture in amd64 arm64; do
