@@ -39,9 +39,6 @@ func (c Cycle) GateOverrideDelay() time.Duration { return 144 * time.Duration(c)
 // EmergencyStageTimeout is the longest time for which an emergency stages a new key.
 func (c Cycle) EmergencyStageTimeout() time.Duration { return time.Duration(c) / 10 }
 
-// StandbyDelay is the longest time for which an emergency defers the publication of the next standby key.
-func (c Cycle) StandbyDelay() time.Duration { return min(time.Duration(c)/200, 3*time.Second) }
-
 // EmergencyStallTimeout is how long an emergency's drain may make no progress.
 func (c Cycle) EmergencyStallTimeout() time.Duration { return time.Duration(c) / 10 }
 

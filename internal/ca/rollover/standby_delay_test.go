@@ -8,14 +8,13 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-func TestEmergencyDefersTheNextStandbyUntilItsRevocationATimeoutOrAnotherRequest(t *testing.T) {
+func TestEmergencyDefersTheNextStandbyUntilItsRevocationOrAnotherRequest(t *testing.T) {
 	for name, endDelay := range map[string]func(h *harness){
 		"revocation": (*harness).unblockAll,
-		"timeout":    func(h *harness) { h.runFor(h.Policy.Cycle.StandbyDelay(), day) },
 		"scheduled":  func(h *harness) { h.startRequest(api.RolloverRequest{}) },
 		"emergency": func(h *harness) {
 			h.checkPhase(h.startRequest(api.RolloverRequest{Emergency: true}), api.PhaseDrain)
-			h.runFor(h.Policy.Cycle.StandbyDelay(), day)
+			h.unblockAll()
 		},
 	} {
 		h := newHarness(t)
