@@ -23,6 +23,8 @@ cannot tell it from a member's own CA, and their rules and quotas apply unchange
   version. A holder with a timer had hidden that race. A request for a takeover no longer contests.
 - **A crash lost the event of a published key** (P1 in `standby/takeovers.json`, seed 1). An emergency does not wait for the disk, and its events waited behind an earlier flush.
   A member's own CA had the same window, but here one crash hits several emergencies. The append no longer waits for a flush, and an emergency gives it 20 ms.
+- **A lease outlived its signer.** An idle hosted CA repeats its lease request only every 5 to 15 minutes. After a replica's credentials were revoked, or their root retired, its routers
+  refused every key for that long. A router's refusal now starts the request, which also removes a wait of up to 10 s at a member's own CA.
 - **Routers that are down.** Each was called every second, and each failure ran the event loop. With 6,000 of them the first start took 850 s of CPU. A hosted CA now backs off to its poll interval.
 - **One change woke four readers,** each with a connection. The first keys of 6,000 routers reached the limit of 20,000 descriptors, at 2.6 GB. The version now has a half for the log, and a client has two connections at most.
 

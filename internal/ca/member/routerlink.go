@@ -91,6 +91,9 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 		defer cancel()
 		request := link.requests.loadValue()
 		status, err := client.applyRequest(ctx, request, m.Lease.GetLease())
+		if httpapi.GetStatus(err) == http.StatusForbidden { // The replica's certificate in the lease may have been revoked since.
+			m.Lease.RequestUpdate()
+		}
 		return request, status, err
 	}
 	// fallbackContext ends, and with it any call to the enrolled address, once the router answers at the configured one.

@@ -5,13 +5,8 @@ import (
 	"testing"
 )
 
-func TestTLSRootIsNotRetiredWhileAJoinedHolderDependsOnIt(t *testing.T) {
-	const finish = "pathseal federation replace-tls-root federation --finish"
-	startGuideFederation(t).Run(strings.Replace(tlsFunctions, finish, "", 1) + `
-join_viewer() { pathseal join "$(pathseal token create viewer $1 --json | jq -r .token)" --directory $1; }
-for name in rejoined absent revoked; do join_viewer $name; done
-cp -r absent previous
-
+// hostedMemberScript continues the deployment guide with the hosted member AS64502, its operator bo and its router lulea.
+const hostedMemberScript = `
 cat >federation/hosted1.toml <<END
 hosted_directory = "hosted"
 repository = $repository
@@ -32,7 +27,16 @@ host_member
 as_hosted token create router lulea | pathseal join - --directory lulea --listen 127.0.4.1:1790 --api-listen 127.0.4.1:8443
 start_daemon router lulea/router
 wait_until has_output 'lulea .*active' as_hosted key list
+`
 
+func TestTLSRootIsNotRetiredWhileAJoinedHolderDependsOnIt(t *testing.T) {
+	const finish = "pathseal federation replace-tls-root federation --finish"
+	startGuideFederation(t).Run(strings.Replace(tlsFunctions, finish, "", 1) + `
+join_viewer() { pathseal join "$(pathseal token create viewer $1 --json | jq -r .token)" --directory $1; }
+for name in rejoined absent revoked; do join_viewer $name; done
+cp -r absent previous
+
+` + hostedMemberScript + `
 replace_tls_root
 issue_hosting_credentials
 host_member --replace
@@ -53,5 +57,18 @@ as_hosted token create router lulea --replace | pathseal join - --directory lule
 wait_until has_output 'remote error: tls' pathseal key list --credentials previous
 for name in rejoined absent; do pathseal key list --credentials $name; done
 as_hosted rollover start lulea --emergency --wait
+`)
+}
+
+func TestHostedCADeliversAKeyAfterTheSignerOfItsLeaseIsRevoked(t *testing.T) {
+	startGuideFederation(t).Run(tlsFunctions + hostedMemberScript + `
+wait_until has_output '"standby_staged": true' as_hosted rollover status lulea --json
+for index in 1 2 3 4 5; do
+  pathseal tls revoke federation repo repo$index
+  pathseal tls issue federation repo repo$index --output federation/tls/repo$index
+done
+as_federation health --wait 1m --server 127.0.1.1:8443,127.0.1.2:8443,127.0.1.3:8443,127.0.1.4:8443,127.0.1.5:8443
+pathseal rollover start umea --emergency --wait # The caches then read the revocations.
+timeout 30 pathseal rollover start lulea --wait --server 127.0.1.30:8443 --credentials bo
 `)
 }
