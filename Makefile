@@ -25,7 +25,7 @@ test: ## Run the tests
 simulate: ## Run 100 new seeds on virtual time; SIMULATE takes the flags in docs/simulation.md
 	go test -count 1 -timeout 0 -v ./simulation -run 'NewSeeds|ScenarioFile' -seeds 100 $(SIMULATE)
 
-blackbox: build ## Check the promises from outside, on a new seed (about 200 labs of a minute, one per core)
+blackbox: build ## Check the promises from outside, on a new seed (about 220 labs of one to four minutes, one per core)
 	go test -tags blackbox -count 1 -timeout 3h -v ./blackbox
 
 mutants: ## Check that the audit fails on builds with known bugs (about 5 minutes)

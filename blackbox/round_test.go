@@ -21,6 +21,7 @@ var (
 	cycleFlag     = flag.Duration("cycle", 4*time.Second, "the labs' cycle")
 	intervalsFlag = flag.String("intervals", strings.Join(intervalNames, ","), "the fault intervals, which run in random order")
 	formatsFlag   = flag.String("formats", "packed,bgpsec,mixed,batch", "the signature formats of the random labs")
+	initFlagsFlag = flag.String("init-flags", "", "further flags of 'lab init' for the random labs, such as --dial-cas")
 )
 
 func drawSeed(t *testing.T) uint64 {
@@ -72,7 +73,7 @@ func recordRound(l *lab, random *rand.Rand, format string, push bool) record {
 	l.Topology.assignFormats(format, random)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer l.stopLab(cancel)
-	l.createLab(ctx, *binaryFlag, fmt.Sprintf("--push=%t --standby-cas=%[1]t", push))
+	l.createLab(ctx, *binaryFlag, fmt.Sprintf("--push=%t --standby-cas=%[1]t %s", push, *initFlagsFlag))
 	l.requireSuccess(l.runCommand(nil, "lab up lab"))
 	l.injectValidRoutes(l.Topology.listSigners(), l.readSigningKey(originRouter))
 	converged := l.recordCheckpoint()
