@@ -130,12 +130,17 @@ func TestFixedSeeds(t *testing.T) {
 func TestNoRestoreOrRecoveryUndoesAWrite(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
-	var returnedCount atomic.Int64
-	t.Cleanup(func() { require.Positive(t, returnedCount.Load(), "writes that a holder had to return") })
+	var returnedCount, recordCount atomic.Int64
+	t.Cleanup(func() {
+		require.Positive(t, returnedCount.Load(), "writes that a holder had to return")
+		require.Positive(t, recordCount.Load(), "records that a router had to keep")
+	})
 	for seed := uint64(1); seed <= 3; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			returnedCount.Add(int64(requireNoFinding(t, scenario.Generate(scenario.ProfileRestores, seed)).ReturnedCount))
+			result := requireNoFinding(t, scenario.Generate(scenario.ProfileRestores, seed))
+			returnedCount.Add(int64(result.ReturnedCount))
+			recordCount.Add(int64(result.RecordCount))
 		})
 	}
 }

@@ -110,7 +110,11 @@ func (f *federation) sampleRouter(router *node, startedAt time.Time) *sample {
 		return nil
 	}
 	f.checkKeyAge(router, s.status.SigningSKI)
-	f.checkRevokedKeys(router, s.status.View, startedAt)
+	view := s.status.View
+	if f.tracksHolders() && f.fetchJSON(router, api.PathView, &view) != nil { // Only this path lists the caches.
+		return nil
+	}
+	f.checkRevokedKeys(router, view, startedAt)
 	for _, network := range f.lab.Networks {
 		var detail api.RouteDetail
 		if f.scenario.Profile == scenario.ProfileUnrestricted {
@@ -175,8 +179,9 @@ func (f *federation) checkRevokedKeys(router *node, view api.ViewStatus, started
 		case isHeld && hasRecord:
 			f.addFinding("revoked_key_accepted_again", "%s has had the record of %s since %v, and its %s view holds that key",
 				router.Name, ski, router.writes[revocation].Sub(f.startedAt), view.State)
-		case canReadRecord && (isOverdue || isFresh && !isHeld): // Until then a retired key may stay.
+		case !hasRecord && canReadRecord && (isOverdue || isFresh && !isHeld): // Until then a retired key may stay.
 			router.writes.addWrite(revocation)
+			f.result.RecordCount++
 		}
 	}
 }

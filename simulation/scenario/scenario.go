@@ -232,6 +232,8 @@ type Result struct {
 	RevokedKeyCount   int `json:"revoked_key_count"`
 	// ReturnedCount counts the writes that the repository had lost, and that the model then required from a holder.
 	ReturnedCount int `json:"returned_count"`
+	// RecordCount counts the revocation records that the model has required on the disks of routers.
+	RecordCount int `json:"record_count"`
 }
 
 // ViolatesRule reports whether there is a finding for rule.
