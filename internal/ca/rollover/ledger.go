@@ -105,7 +105,7 @@ func (m *Machine) isEmergencyNeeded(emergency ledger.Emergency) bool {
 // a lifting. It pre-empts the rollovers that were requested before the quarantine.
 func (m *Machine) applyQuarantine(l *Ledger, now time.Time) {
 	recorded := l.GetRouter(l.Member, m.routerName).Quarantine
-	m.Quarantined = m.Quarantined || recorded.IsSet() && !m.hasQueuedQuarantine()
+	m.Quarantined = m.Quarantined && !m.isQuarantineLiftedElsewhere(l) || recorded.IsSet() && !m.hasQueuedQuarantine()
 	if recorded.IsSet() {
 		for _, r := range m.Rollovers {
 			switch {
@@ -118,6 +118,20 @@ func (m *Machine) applyQuarantine(l *Ledger, now time.Time) {
 		}
 	}
 	m.isQuarantineBinding = recorded.IsSet() || m.hasUnrecordedQuarantine(l)
+}
+
+// isQuarantineLiftedElsewhere reports whether l has recorded and lifted the quarantine of the last rollover that has started, on a
+// request that the machine lacks. A recovery loses the record of that request, while a holder returns the lifting.
+func (m *Machine) isQuarantineLiftedElsewhere(l *Ledger) bool {
+	if l.GetRouter(l.Member, m.routerName).Quarantine.IsSet() || m.findLiftingRequest() != nil {
+		return false
+	}
+	for _, r := range slices.Backward(m.Rollovers) {
+		if !r.StartedAt.IsZero() {
+			return r.Quarantine && l.HasRequest(ledger.KindQuarantined, r.ID)
+		}
+	}
+	return false
 }
 
 // CheckBasis returns an error if a request from ledger position basis precedes the router's quarantine.

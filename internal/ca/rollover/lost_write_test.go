@@ -6,8 +6,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
 )
+
+func TestRecordFromBeforeALiftingRepeatsNoQuarantine(t *testing.T) {
+	for recordedCount, isQuarantined := range []bool{true, true, false} {
+		h := newHarness(t)
+		h.startRequest(api.RolloverRequest{Emergency: true, Quarantine: true})
+		h.restartFrom(emptyDisk)
+		quarantine := DescribeQuarantine(h.Rollovers[len(h.Rollovers)-1].Rollover)
+		quarantine.Member = testASN
+		entries := []ledger.Entry{quarantine, {Kind: ledger.KindQuarantineLifted, Member: testASN, Router: quarantine.Router}}
+		l := NewLedger(new(ledger.State).ApplyEntries(entries[:recordedCount]...), testASN)
+		h.ApplyLedger(l, h.now)
+		require.Equal(t, isQuarantined, h.Quarantined, "with %d entries", recordedCount)
+		require.Equal(t, recordedCount == 0, len(h.listQuarantineEntries(l)) > 0, "with %d entries", recordedCount)
+	}
+}
 
 func TestReturningHolderRepeatsAQuarantineThatARecoveryLost(t *testing.T) {
 	for _, isReleased := range []bool{false, true} {
