@@ -95,3 +95,43 @@ iBGP route from a signing router are matched by class and time, but not counted.
   With the same seeds and less load, all six passed (900 rollovers, 300 faults).
 - The audit passed a build that reflected a legacy client's own prefix as valid. Neighbours' tables are compared only
   on configured prefixes, and such a route has no hop to check. A valid route now needs a signing origin.
+
+## Late UPDATEs on starved machines
+
+With 240 routers on two cores, UPDATEs took over 20 s to the next router, where the settle time is 15 s, and `bench failures` failed with thousands of violations of P2.
+
+| Option | Verdict |
+|---|---|
+| A longer settle time, or one that routers extend by logging their backlog | Rejected. Any change in the class would exempt any UPDATE for longer, and the delay in a lab's proxies is in no router's log. |
+| Log a sequence number with each UPDATE at both ends | Not built. It is exact, but costs the router's hot path, and v0.3.0 has none. |
+| Match by prefix, path and order, from the existing records | Chosen. |
+
+If the evaluation by class leaves violations of P2, the audit repeats it with each prefix as a class and each best-route change as a burst with its path's fingerprint.
+An UPDATE then matches the peer's first unused change that requires it: an announcement has that path, and a withdrawal removes another. The change must have a root cause, and must have been the peer's
+best route when the UPDATE can have been sent. That time follows the causes of the session's earlier UPDATEs, and is at most a hold time and the settle time ago. A match voids the earlier changes of that prefix.
+A healthy run costs nothing more. The second evaluation took 8 s for 20 million transitions, and is skipped above 50 million, since it keeps every change in memory.
+
+**What it no longer reports.** An UPDATE that is only late, which P2 does not forbid. One blind spot is new: a change that its successor cancelled before it was sent can exempt
+one UPDATE with its path, for a hold time, if the session has carried nothing newer.
+
+Each run has 240 routers, 200 rollovers, default timers and 60 plain BGP observers. The first three were used to develop the rule, and the last two ran side by side on three cores after that.
+
+| Seed, format | Cores | Scheduled median, p99 (s) | Violations by class | By path | Routes that a key made unusable |
+|---|---|---|---|---|---|
+| 70917, packed | 2 | 43, 215 | 12,153 | 0 | Those of [one emergency](bugs/emergency-abandons-slow-signer.md), before its fix |
+| 70918, BGPsec | 2 | 45, 162 | 4,053 | 0 | The same |
+| 81001, BGPsec | 2 | 25, 179 | 8,382 | 13, then 0 | 0 |
+| 81002, packed | 2 | 12, 124 | 0 | not needed | 0 |
+| 92001, BGPsec | 1.5 | 21, 190 | 645,931 | 0 | 0 |
+| 92002, packed | 1.5 | 38, 223 | 46,276 | 0 | 0 |
+
+The first two were deleted before the last change of the rule. The wrong guesses all concerned the best external route: its announcement, its later changes and its withdrawal follow from one selection.
+Another was that a session's order is that of the causes. The sender encodes in parallel, so the order gets the settle time as tolerance.
+
+The observers' records were classified from the wire and the lab's inputs alone. In the last four runs, all but 120 of 593,000 withdrawals concerned a churned prefix, or a path through a network with a fault in the last minute.
+The one of those 120 that was traced lasted under a millisecond: when a partition ended, an iBGP peer's withdrawal of an unsigned route preceded the better route.
+
+With the second evaluation, `make mutants` still fails each of its 40 labs with a bug, and passes the 28 without. The 12 that violate P2 all go through it, and keep 7 to 2,590 violations.
+
+**The limit.** On one core, routers got no processor time for 90 s, so 174 ends of sessions were logged for expired hold timers, and their routes were lost. BGP cannot tell that from a failure, and the audit reports it.
+That run also lost a replica, because the lab's request to start it timed out. A crash now explains the next start of its router however late that is; 21 starts there came after the settle time.
