@@ -79,3 +79,17 @@ Other peers get no answer to their OPEN until then. If `view_wait` ends without 
 | A relay stalls, alters bytes or claims a path that it lacks | The attempt fails, at the latest after 1 s of silence, and the next takes another path. That timeout doubles with each failure, up to 30 s. Of several relayed sessions one always waits 30 s, so slow relays do not end them all. | None |
 | A peer claims a false position | The router queries its caches. It adopts only what a cache has attested. | None |
 | A peer breaks the protocol | The session relays no more, and keeps its routes. The log says why. | Reset the session. |
+
+## What remains of the faults that the relay was built for
+
+Known issues 36, 39, 76, 200, 220, 247, 259, 355 and 404 have regression scripts, which pass in both formats. The routes of 425 no longer exist. Four issues are open,
+and each needs a router that has no Pathseal cache, directly or through a peer. Each has a part that no implementation can avoid, with a proof in its entry, and a part that one could.
+
+| Issue | Unavoidable | Avoidable, and why it is not built |
+|---|---|---|
+| [42](bugs/cut-off-peer-supplies-revoked-route-unsigned.md) | The legacy hop removes every attribute that it does not need. The reachable router then gets the same UPDATEs with and without the revocation. | The hop passes on a transitive attribute, or large communities, which need no type code. The cut-off router could name its routes' keys there. Every cache outage would then announce its signed table again, out of the federation too. Always naming them would do that in each rollover. Communities also take part in other networks' policies. |
+| [72](bugs/skipped-router-drops-routes-on-return.md) | The router returns two cycles or more after the revocation: P4 forbids using the routes, and P2 dropping them. | It returns after 1.5 to 2 cycles, and its peer re-signs before the second cycle ends. A longer retirement would save those routes, but takes the time in which their withdrawal must reach every other router. |
+| [73](bugs/standard-cache-router-loses-late-resigns.md) | The router is another vendor's, or its CA cannot reach it. Nothing then tells the federation whether the re-signs have arrived. | It is a Pathseal router that its CA reaches, which could carry its probes and reports. That is a second reporting path, with its own islands' assignments, for what one `[[cache]]` table gives. |
+| [319](bugs/reannounced-key-stays-withdrawn.md) | Standard caches are the router's only source of keys. A returning key and a rolled-back cache send the same PDUs. | The same router as for 73: its CA could confirm the key. That makes the CA a second kind of cache. |
+
+So these four do not have a proof for every case. None of the avoidable parts has a fix that is both small and safe.
