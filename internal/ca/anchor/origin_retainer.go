@@ -135,7 +135,8 @@ func (k *originRetainer) SelectROAs(ctx context.Context, input publisher.Retenti
 	if err != nil {
 		return nil, err
 	}
-	state, err = k.anchor.commitEvents(ctx, func(state federation.State) []authority.Event {
+	var selectionErr error
+	state, err = k.anchor.commitEvents(ctx, func(state federation.State) (events []authority.Event) {
 		k.mutex.Lock()
 		defer k.mutex.Unlock()
 		in.now = time.Now()
@@ -143,12 +144,13 @@ func (k *originRetainer) SelectROAs(ctx context.Context, input publisher.Retenti
 			defer clear(k.selector.directories) // The first read starts from an empty mirror.
 			k.selector.applyChanges(changes)
 		}
+		events, selectionErr = k.selector.listEvents(state, in)
 		// A member that has departed meanwhile has not been read. Its departure causes another call.
-		return slices.DeleteFunc(k.selector.listEvents(state, in), func(event authority.Event) bool {
+		return slices.DeleteFunc(events, func(event authority.Event) bool {
 			return state.Members[event.Member].Departed.IsSet() && !slices.Contains(departedASNs, event.Member)
 		})
 	})
-	if err != nil {
+	if err := cmp.Or(err, selectionErr); err != nil {
 		return nil, err
 	}
 	k.mutex.Lock()

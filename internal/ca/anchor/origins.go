@@ -2,6 +2,8 @@ package anchor
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"maps"
 	"math/big"
 	"path"
@@ -15,6 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/keystore"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -130,7 +133,7 @@ type originInputs struct {
 }
 
 // listEvents returns the events that give state the copies that the trust anchor should publish.
-func (s *originSelector) listEvents(state federation.State, in originInputs) (events []authority.Event) {
+func (s *originSelector) listEvents(state federation.State, in originInputs) (events []authority.Event, _ error) {
 	for _, asn := range state.ListASNs() {
 		member := state.Members[asn]
 		stored := s.decodeOrigins(asn, member.Origins)
@@ -139,7 +142,9 @@ func (s *originSelector) listEvents(state federation.State, in originInputs) (ev
 			payloads, origins.Cause = in.released[asn], api.OriginsMemberRevoked
 		}
 		if member.Departed.IsSet() {
-			if own := s.listDepartedPayloads(asn, member, in); len(own) > 0 {
+			if own, err := s.listDepartedPayloads(asn, member, in); err != nil {
+				return nil, fmt.Errorf("read the last ROAs of AS%d: %w", asn, err)
+			} else if len(own) > 0 {
 				payloads = own
 			}
 			origins = federation.Origins{Cause: api.OriginsMemberRevoked}
@@ -160,21 +165,24 @@ func (s *originSelector) listEvents(state federation.State, in originInputs) (ev
 	if !state.AreOriginsImported {
 		events = append(events, federation.NewOriginsImport())
 	}
-	return events
+	return events, nil
 }
 
 // listDepartedPayloads returns the last ROAs of the member's enrolment that has ended.
-func (s *originSelector) listDepartedPayloads(asn uint32, member federation.Member, in originInputs) []publisher.Payload {
+// They are selected only once, so an unavailable key store is an error and not an empty result.
+func (s *originSelector) listDepartedPayloads(asn uint32, member federation.Member, in originInputs) ([]publisher.Payload, error) {
 	var certificates []*rpki.Certificate
 	for _, key := range member.Departed.Keys.Value {
-		if certificate, err := issueCertificate(in.issuer, asn, member.Departed, key); err == nil { // Otherwise it was never published.
+		if certificate, err := issueCertificate(in.issuer, asn, member.Departed, key); err == nil {
 			certificates = append(certificates, certificate)
+		} else if errors.Is(err, keystore.ErrUnavailable) { // After another error it was never published.
+			return nil, err
 		}
 	}
 	if _, number := s.identifyPublication(asn); s.isPublicationEnded(asn, member) || isBelow(number, member.Origins.ManifestNumber) {
-		return nil
+		return nil, nil
 	}
-	return s.listPayloads(asn, certificates, in.now)
+	return s.listPayloads(asn, certificates, in.now), nil
 }
 
 // reviewCertifiedMember returns what replaces the copies, which are payloads and origins, of a member that has a certificate.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"fmt"
+	"io"
 	"math/big"
 	"net/netip"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/keystore"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -110,8 +112,8 @@ func (f *originsFixture) expectRetained(expected ...string) {
 	if f.member != nil {
 		in.certificates = map[uint32][]*rpki.Certificate{originsASN: {f.member.Certificate}}
 	}
-	f.state = f.state.ApplyEvents(f.listEvents(f.state, in)...)
-	require.Empty(f.t, f.listEvents(f.state, in), "a second selection changes the state")
+	f.state = f.state.ApplyEvents(testutil.Must(f.listEvents(f.state, in))...)
+	require.Empty(f.t, testutil.Must(f.listEvents(f.state, in)), "a second selection changes the state")
 	var actual []string
 	for _, payload := range f.listRetainedROAs(f.state)[originsASN] {
 		actual = append(actual, fmt.Sprint(payload.Prefix))
@@ -121,6 +123,22 @@ func (f *originsFixture) expectRetained(expected ...string) {
 
 func (f *originsFixture) endOrigins() {
 	f.state = f.state.ApplyEvents(f.newOriginsEnd(originsASN, f.state.Members[originsASN], f.now))
+}
+
+type unavailableSigner struct{ crypto.Signer }
+
+func (unavailableSigner) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
+	return nil, keystore.ErrUnavailable
+}
+
+func TestOriginsOfARevokedMemberSurviveAnUnavailableKeyStore(t *testing.T) {
+	f := newOriginsFixture(t)
+	f.revokeMember()
+	issuer := &rpki.Issuer{Key: unavailableSigner{f.anchor.Key}, Certificate: f.anchor.Certificate, CertificateURI: f.anchor.CertificateURI}
+	events, err := f.listEvents(f.state, originInputs{issuer: issuer, now: f.now})
+	require.ErrorIs(t, err, keystore.ErrUnavailable)
+	require.Empty(t, events)
+	f.expectRetained(firstPrefix, secondPrefix)
 }
 
 func TestEndOfOriginsAppliesToEarlierManifestsButNotToLaterOnes(t *testing.T) {
@@ -285,10 +303,10 @@ func TestCopiesOfAnEarlierReleaseAreAdoptedOnce(t *testing.T) {
 	payloads := f.listPayloads(originsASN, []*rpki.Certificate{f.member.Certificate}, f.now)
 	f.member, f.state = nil, federation.State{Members: map[uint32]federation.Member{originsASN: {}}}
 	in := originInputs{released: publisher.RetainedROAs{originsASN: payloads}}
-	f.state = f.state.ApplyEvents(f.listEvents(f.state, in)...)
+	f.state = f.state.ApplyEvents(testutil.Must(f.listEvents(f.state, in))...)
 	f.expectRetained(firstPrefix, secondPrefix)
 	f.endOrigins()
-	require.Empty(t, f.listEvents(f.state, in))
+	require.Empty(t, testutil.Must(f.listEvents(f.state, in)))
 }
 
 func FuzzDecodePayloads(f *testing.F) {
