@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -101,4 +102,23 @@ func TestROAStaysUntilItsReplacementIsCovered(t *testing.T) {
 	f.runRollover(api.RolloverRequest{}, api.PhaseDone)
 	f.anchorProcess.startDaemon()
 	f.waitForROA(widePrefix)
+}
+
+func TestRouterAndProvidersOfARemovedASNBlockNoReload(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.installCertificate(f.changeResources(testPrefix, additionalASN))
+	f.memberSettings.ASPAs = []ca.ASPAConfig{{ASN: additionalASN, Providers: []uint32{testASN}}}
+	f.addRouterOfAdditionalASN()
+	readCertificate := func() string { return string(testutil.Must(os.ReadFile(f.memberSettings.CertificateFile.String()))) }
+	initialCertificate := readCertificate()
+	time.Sleep(time.Second) // The CA stores only a certificate with a later notAfter.
+	f.changeResources(testPrefix)
+	f.waitUntil("the CA has stored the certificate", func() bool { return readCertificate() != initialCertificate })
+	require.NoError(t, f.reloadMember())
+	require.NoError(t, f.reloadMember())
+	f.memberSettings.ASPAs[0].Providers = []uint32{0}
+	require.ErrorContains(t, f.reloadMember(), "outside the resources")
+	f.memberSettings.ASPAs = nil
+	f.memberSettings.Routers[0].ASN = additionalASN
+	require.ErrorContains(t, f.reloadMember(), "outside the resources")
 }

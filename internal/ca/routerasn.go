@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"os/exec"
+	"slices"
 
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/rpki"
@@ -15,12 +16,12 @@ func CheckRouterASNs(settings *Config) error {
 	if err != nil {
 		return err
 	}
-	return checkRouterASNs(settings, certificate)
+	return checkRouterASNs(settings, certificate, nil)
 }
 
-func checkRouterASNs(settings *Config, certificate *rpki.Certificate) error {
+func checkRouterASNs(settings *Config, certificate *rpki.Certificate, previousRouters []RouterConfig) error {
 	for _, router := range settings.Routers {
-		if router.ASN != 0 && !certificate.Resources.ContainsASN(router.ASN) {
+		if router.ASN != 0 && !certificate.Resources.ContainsASN(router.ASN) && !slices.Contains(previousRouters, router) {
 			return config.InputErrorf("router %q: AS%d is outside the resources of %s", router.Name, router.ASN, settings.CertificateFile)
 		}
 	}
@@ -29,7 +30,7 @@ func checkRouterASNs(settings *Config, certificate *rpki.Certificate) error {
 
 // checkResources checks the configuration against the CA's certificate and the files of its host.
 func (f *loadedFiles) checkResources() error {
-	return cmp.Or(checkRouterASNs(f.Config, f.issuer.Certificate), f.checkROAs(), f.checkASPAs(), CheckCommands(f.Config))
+	return cmp.Or(checkRouterASNs(f.Config, f.issuer.Certificate, f.previousRouters), f.checkROAs(), f.checkASPAs(), CheckCommands(f.Config))
 }
 
 // CheckCommands returns an error that names each command of an external router that cannot be run.

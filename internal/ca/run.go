@@ -66,8 +66,10 @@ type loadedFiles struct {
 	issuer *rpki.Issuer
 	// blankROAFileError refuses a reload. A CA that starts with it keeps its published ROAs.
 	blankROAFileError error
-	// previousROAs need not be within the resources: the CA stores a certificate without a removed prefix by itself.
-	previousROAs memberlog.ROAs
+	// What the previous load had need not be within the resources: the CA stores a certificate without a removed prefix or ASN by itself.
+	previousROAs    memberlog.ROAs
+	previousASPAs   memberlog.ASPAs
+	previousRouters []RouterConfig
 }
 
 // Role is the part of a daemon that differs between the trust anchor and a member's CA.
@@ -254,7 +256,7 @@ func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
 		isFileNewer := files.issuer.Certificate.NotBefore.After(n.GetIssuer().Certificate.NotBefore) &&
 			!files.issuer.Certificate.Equal(previous.issuer.Certificate.Certificate)
 		if !isFileNewer {
-			files.previousROAs = previous.Version.ROAs
+			files.previousROAs, files.previousASPAs, files.previousRouters = previous.Version.ROAs, previous.Version.ASPAs, previous.Routers
 		}
 		published := *files // certificate_file may be older than the published certificate.
 		published.issuer = n.GetIssuer()

@@ -7,3 +7,6 @@ for it was outside that file, and every reload was refused, also one that delete
 
 **Fix.** A reload checks only the ROAs that are new since the last load, unless the operator has installed a newer certificate. The others stay withheld under `roas_not_covered`.
 Not storing a smaller certificate was rejected: the file would then expire. `TestROAOfARemovedPrefixBlocksNoReload` fails without the fix.
+
+A review found the same for a removed additional ASN: its `[[router]]` and `[[aspa]]` tables blocked every reload. Unchanged ones are now accepted too
+(`TestRouterAndProvidersOfARemovedASNBlockNoReload`).
