@@ -1,8 +1,14 @@
 package cli
 
 import (
+	"errors"
+	"io/fs"
+	"os"
+
 	"github.com/spf13/cobra"
 
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/enrolment"
 )
 
@@ -50,11 +56,24 @@ func newRestoreCommand() *cobra.Command {
 				return "", err
 			}
 			message := "Restored. The CA learns of later revocations from the ledger; repeat any later change of the configuration."
-			if err := checkCAConfig(configPath); err != nil {
+			if err := checkCAConfig(configPath); isMissingCredentialsError(configPath, err) {
+				message += "\nThe backup has no TLS credentials for the CA: issue them with 'pathseal tls issue' before starting it."
+			} else if err != nil {
 				message += "\nCorrect this before starting it: " + err.Error()
 			}
 			return message, nil
 		})
 	command.Flags().StringVar(&identityPath, "identity", "", "`FILE` with the private age key of an encrypted backup")
 	return command
+}
+
+// isMissingCredentialsError reports whether checkErr is about a TLS file of a CA that has no certificate yet, as after 'federation export'.
+func isMissingCredentialsError(configPath string, checkErr error) bool {
+	settings, err := ca.LoadConfig(configPath)
+	if err != nil || !errors.Is(checkErr, fs.ErrNotExist) {
+		return false
+	}
+	_, certificateErr := os.Stat(settings.TLS.CertFile.String())
+	_, loadErr := identity.Load(settings.TLS)
+	return errors.Is(certificateErr, fs.ErrNotExist) && loadErr != nil && loadErr.Error() == checkErr.Error()
 }

@@ -21,3 +21,14 @@ func TestRestoreNamesUnusableCredentials(t *testing.T) {
 	stdout, _, _ := executeCommand(t, []string{"ca", "restore", backup, "--config", filepath.Join(t.TempDir(), "ca.toml")})
 	require.Regexp(t, "Correct this before starting it: .*x509", stdout)
 }
+
+func TestRestoreOfABackupWithoutCredentialsNamesTheNextStep(t *testing.T) {
+	backup := t.TempDir()
+	require.NoError(t, os.CopyFS(backup, os.DirFS("../enrolment/testdata/v0.1.0/member")))
+	for _, name := range []string{"tls-ca.pem", "tls-cert.pem", "tls-key.pem"} {
+		require.NoError(t, os.Remove(filepath.Join(backup, name)))
+	}
+	stdout, _, _ := executeCommand(t, []string{"ca", "restore", backup, "--config", filepath.Join(t.TempDir(), "ca.toml")})
+	require.Contains(t, stdout, "issue them with 'pathseal tls issue'")
+	require.NotContains(t, stdout, "Correct this")
+}
