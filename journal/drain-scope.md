@@ -56,17 +56,17 @@ gets 1 s to report, since it may be retaining routes. That costs a drain 1 s rig
 
 A report that took longer than that second still ended an emergency's drain, and the router lost 20 of 20 routes (`knownissues/scripts/late-report-of-reset-ends-drain`).
 Now the router behind a closed session stays in the island until its caches have seen its process end, or until its peer no longer lists the session (210 s).
-The evidence is that every cache which forwarded its latest report has lost a direct session with it, without an Error Report.
+The evidence is that every cache which forwarded one of its last two reports has lost a direct session with it, without an Error Report.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| Which caches count? | Those that forwarded the latest report | Any one: a reset of one connection would count as a kill. All that ever forwarded a report: each failed cache would hide kills for minutes. |
+| Which caches count? | Those that forwarded one of the last two reports | Any one: a reset of one connection would count as a kill. Only the latest report: [a cache forwards heartbeats late](bugs/reset-at-some-caches-ends-drain.md). All that ever forwarded a report: each failed cache would hide kills for minutes. |
 | A router that has only the relay | No evidence, so it gets the 210 s | Its session with the cache closes with the BGP session, in a reset as in a kill. Its reports carry a bit that says so. |
 | A starved router that closes a session on its own timeout | It sends an Error Report first | Telling FIN from RST: a killed process with unread input sends RST, and proxies change one into the other. |
 | Another peer's hold timer or BFD has ended a session too | It stays until it has missed its heartbeats (180 s) | The full 210 s from a peer's restart would hold a drain for 300 s behind a hung router. |
 | The second after a closed session | Kept, but it only delays the verdict | Without it, a firewall that resets all connections of a router at once would lose routes which it does not lose today. |
 
-The cost is time. A drain waits up to 210 s for a killed router that had only the relay, that has a cache of v0.3.0, or whose cache has failed since its last report.
+The cost is time. A drain waits up to 210 s for a killed router that had only the relay, that has a cache of v0.3.0, or whose cache has failed since its second-last report.
 
 One case is left, and no protocol can tell it from a kill: all of a router's connections, to its peers and to its caches, are reset, and none returns within a second.
 Every other node then receives the same packets as after a kill, and a dead router must not hold a drain.

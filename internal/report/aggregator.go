@@ -43,7 +43,7 @@ type routerState struct {
 	// sessions is sorted by peerID. sessionsChangedAt is when the established ones last changed.
 	sessions          []session
 	sessionsChangedAt time.Time
-	// isDisconnected means that each cache which has forwarded report has seen its session end as it does with the router's process.
+	// isDisconnected means that each of its cacheSessions has ended as it does with the router's process.
 	isDisconnected bool
 }
 
@@ -64,8 +64,8 @@ type routerRecord struct {
 	detailsDigest   uint64
 	// caches are the last few that have forwarded its reports.
 	caches []*cacheRecord
-	// connectedCaches are those that have forwarded its latest report, and not the end of their session with it.
-	connectedCaches []*cacheRecord
+	// cacheSessions are those of its latest process whose end no cache has reported.
+	cacheSessions []cacheSession
 	// hasForeignPeer means that the router had a foreign BGPsec peer when it was last known to run.
 	hasForeignPeer bool
 	// foreignPeerHeldUntil keeps a hasForeignPeer from an earlier leader, which knew the sessions of the router's earlier processes.
@@ -227,7 +227,7 @@ func (a *Aggregator) addSummarizedReport(report api.RouterReport, summary answer
 		receivedAt = clock.SelectLater(receivedAt, previous.lastReportAt)
 	}
 	if !isSameReport(&report, &previous.report) {
-		record.connectedCaches, record.isDisconnected = record.connectedCaches[:0], false
+		record.expireCacheSessions(isSameProcess)
 	}
 	report.Answers = normalizeAnswers(report.Answers)
 	slices.Sort(report.DegradedASNs)

@@ -78,17 +78,37 @@ func (r *routerRecord) addCache(cache *cacheRecord) {
 	}
 }
 
-// setConnection records whether the session on which cache received report has ended. Only the latest report counts,
-// so a cache that has failed before it does not make a killed router look connected.
+// cacheSession is a cache's session with a router.
+type cacheSession struct {
+	cache *cacheRecord
+	// sequence is that of the last report that the cache has forwarded. isCurrent means that it did so since the latest one arrived.
+	sequence  uint64
+	isCurrent bool
+}
+
+// expireCacheSessions follows a new report. A cache may forward a heartbeat as late as the next one, so its session
+// outlasts one report. It expires with the second, so that a failed cache does not make a killed router look connected.
+func (r *routerRecord) expireCacheSessions(isSameProcess bool) {
+	r.cacheSessions = slices.DeleteFunc(r.cacheSessions, func(entry cacheSession) bool { return !isSameProcess || !entry.isCurrent })
+	for index := range r.cacheSessions {
+		r.cacheSessions[index].isCurrent = false
+	}
+	r.isDisconnected = false
+}
+
+// setConnection records whether the session on which cache received report has ended.
 func (a *Aggregator) setConnection(record *routerRecord, cache *cacheRecord, report *api.RouterReport, isDisconnected bool) {
-	if !isSameReport(report, &record.report) {
+	index := slices.IndexFunc(record.cacheSessions, func(entry cacheSession) bool { return entry.cache == cache })
+	if report.Incarnation != record.report.Incarnation || index >= 0 && report.Sequence < record.cacheSessions[index].sequence {
 		return
 	}
-	record.connectedCaches = slices.DeleteFunc(record.connectedCaches, func(other *cacheRecord) bool { return other == cache })
-	if !isDisconnected && len(record.connectedCaches) < maxCachesPerNetwork {
-		record.connectedCaches = append(record.connectedCaches, cache)
+	if index >= 0 {
+		record.cacheSessions = slices.Delete(record.cacheSessions, index, index+1)
 	}
-	if isDisconnected = len(record.connectedCaches) == 0; isDisconnected != record.isDisconnected {
+	if !isDisconnected && len(record.cacheSessions) < maxCachesPerNetwork {
+		record.cacheSessions = append(record.cacheSessions, cacheSession{cache, report.Sequence, true})
+	}
+	if isDisconnected = len(record.cacheSessions) == 0; isDisconnected != record.isDisconnected {
 		record.isDisconnected, a.isTopologyOutdated = isDisconnected, true
 	}
 }

@@ -122,6 +122,7 @@ func TestRouterWithAClosedSessionIsAwaitedUntilItsCachesHaveLostIt(t *testing.T)
 		f := newIslandFixture()
 		f.sendReport("b")
 		f.setCacheSession("b", "failed", false)
+		f.sendReport("b")
 		f.sendReport("b", reportedPeers...)
 		f.setCacheSession("b", "first", false)
 		f.setCacheSession("b", "second", false)
@@ -139,6 +140,34 @@ func TestRouterWithAClosedSessionIsAwaitedUntilItsCachesHaveLostIt(t *testing.T)
 		f.now = f.now.Add(time.Second)
 		f.sendReport("a")
 		assert.Equal(t, "a", f.listAwaited(), "the session has lingered out")
+	}
+}
+
+func TestCacheThatHasNotForwardedTheLatestHeartbeatKeepsItsRouterAwaited(t *testing.T) {
+	for _, isOvertaken := range []bool{false, true} {
+		f := newIslandFixture()
+		f.sendReport("a", "b")
+		f.sendReport("b", "a")
+		record := f.routers[routerID{64501, "b"}]
+		idleCache, earlier := f.recordHeartbeat(identity.Identity{ASN: 64501, Name: "idle"}, &cacheRequest{}, f.now), record.report
+		if !isOvertaken {
+			f.setConnection(record, idleCache, &earlier, false)
+		}
+		f.sendReport("b", "a")
+		f.setCacheSession("b", "busy", true)
+		if isOvertaken {
+			f.setConnection(record, idleCache, &earlier, false)
+		}
+		f.sendReport("a")
+		f.now = f.now.Add(2 * maxReportSkew)
+		assert.Equal(t, "a b", f.listAwaited(), "only one cache has lost b")
+
+		outdated := earlier
+		outdated.Sequence--
+		f.setConnection(record, idleCache, &outdated, true)
+		assert.Equal(t, "a b", f.listAwaited(), "the end of an earlier session is reordered")
+		f.setConnection(record, idleCache, &earlier, true)
+		assert.Equal(t, "a", f.listAwaited(), "b was killed before it sent the heartbeat to the idle cache")
 	}
 }
 
