@@ -62,19 +62,22 @@ func (f *federation) checkRouters() {
 }
 
 // checkAvailability requires service from the repository while all replicas but one run, unless a step does more than stop them.
-// Once a majority has restarted, the cold start may need all of them.
+// Once fewer than a majority of them have served since their start, the cold start needs all.
 func (f *federation) checkAvailability() {
-	runningCount, restartedCount, isServing := 0, 0, false
+	runningCount, servedCount, isServing := 0, 0, false
 	for _, replica := range f.listNodes(identity.RoleRepo) {
-		if replica.hasBeenStopped {
-			restartedCount++
-		}
 		var status api.RepoStatus
-		if f.fetchJSON(replica, api.PathRepoStatus, &status) == nil {
+		if process := replica.process; f.fetchJSON(replica, api.PathRepoStatus, &status) == nil {
 			runningCount, isServing = runningCount+1, isServing || status.Reason == ""
+			if status.Reason == "" {
+				replica.servedProcess = process
+			}
+			if replica.servedProcess == process {
+				servedCount++
+			}
 		}
 	}
-	if isServing || runningCount < scenario.ReplicaCount-1 || runningCount < scenario.ReplicaCount && restartedCount >= replicaMajority ||
+	if isServing || runningCount < scenario.ReplicaCount-1 || runningCount < scenario.ReplicaCount && servedCount < replicaMajority ||
 		f.model.servedAt.IsZero() {
 		f.model.servedAt = time.Now()
 	} else if time.Since(f.model.servedAt) > 2*f.cycle && !f.scenario.HasStep(func(step scenario.Step) bool {

@@ -37,7 +37,8 @@ type node struct {
 	// process is nil while the node is down.
 	process               *virtual.Process
 	downCount, pauseCount int
-	hasBeenStopped        bool
+	// servedProcess is the last process of a replica that was seen to serve.
+	servedProcess *virtual.Process
 	// initialStatus is a router's status at the first convergence.
 	initialStatus *api.RouterStatus
 	// faultCount counts the steps that affect the node now. changedAt is the last end of one, or start of the process.
@@ -157,7 +158,7 @@ func (f *federation) startNode(n *node) {
 
 // stopNode keeps n down until the matching releaseNode.
 func (n *node) stopNode(action scenario.Action) (err error) {
-	n.downCount, n.hasBeenStopped = n.downCount+1, true
+	n.downCount++
 	process := n.process
 	if action == scenario.ActionPowerLoss {
 		err = n.machine.PowerOff()
