@@ -69,6 +69,50 @@ On the redesigned code, new seeds found that `key revoke` reached routers before
 inside their allowance for clock skew. The audit now dates a revocation from the request. The scenarios of 11, 283, 355, 363 and 444 pass there, and are saved as tests.
 Another seed found that a new CA waits for its calls to an unreachable router before it runs an emergency; that is a known issue.
 
+## One model for the three invariants
+
+The first model required every acknowledged write, so it could not tell a bug from the loss of every holder, and a scenario had at most one disaster.
+The profile `restores` draws 8 to 15 commands, reloads, takeovers, outages, restores of any earlier backup, recoveries and rollbacks.
+Its model keeps a set of writes for each disk. A backup copies the set, and two nodes that have both run for 14 s without a fault must have exchanged theirs.
+It reads no disk, so a holder that fails to store or push is a finding.
+
+| Invariant | Check, four times a cycle |
+|---|---|
+| No start, takeover or restore undoes a decision | The active CA shows the last write of each freeze, quarantine, ROA, additional ASN, CA key and membership |
+| A node that has seen a revocation never accepts the key | A router holds no key whose record one of its caches has passed on, until its own disk is replaced |
+| A recovery loses only what no holder has | A write on any holder's disk returns to the repository's set, and is then checked as above |
+
+It leaves out the enrolment of routers, ASPAs, `freeze` in a file, TLS revocations and hosted CAs. It accepts either value after a failed command, and
+if two recoveries have each lost a change of one subject. Caches are judged only through their routers.
+
+137 seeds ran on the unmodified build and 285 on mutants. They found one bug,
+[a repeated quarantine](bugs/takeover-after-recovery-repeats-lifted-quarantine.md), and four mistakes of the model.
+One of those hid a real limit: if only a router still has a scheduled revocation, it takes that key's routes unsigned until the next rollover, and the signer has no alarm.
+The second invariant's rule applied to nothing until a mutant survived a scenario that was written for it: the router's status omits its caches. Only the last 60 seeds had that rule,
+and the fixed seeds now require that it applies.
+
+## Known issues as mutants
+
+`go test -timeout 0 -v ./mutants -run 'KnownIssues/^456:' -seed 456001 -seeds 456200` runs one. A seed counts if the mutant shows the issue's symptom and the
+unmodified build has no finding. Seeds that lack a command which the mutant needs count as misses without a run. Each search began at 1,000 times the issue's number, plus one.
+
+| Issue | Mutant | Seeds until found (run) |
+|---|---|---|
+| 420 | Any CA key rollover discards an additional ASN; the issue also needed a standby and a change of prefixes | 4 (4) |
+| 438 | Neither a command in the standby's directory nor the standby commits a request | 29 (25) |
+| 456 | After a recovery, a CA that becomes active adds the ROAs of its file | 72 (36) |
+| 335 | After a recovery, it withdraws those that its file lacks; the issue also needed the ROA to be restored and added again | 107 (42) |
+| 11 | A router ignores its records | Missed in four seeds that were selected for their restores. A scenario of three steps shows it. |
+| 283 | Caches keep nothing on disk | Missed in 25, and in three more that were selected for their restores |
+| 50 | `certify` reads only its directory | Missed in 108 (28) |
+| 363 | Only trust anchors hold the federation's log | Seed 6 lost a member's revocation, which is not the issue's symptom. Not continued. |
+| 12, 444 | A revocation needs a leader; certificates come only from the publication point | Not run |
+
+With the six that were found in v0.3.0 itself, that makes ten. The four mutants are easier to trigger than their issues were.
+A first generator drew from all commands at once and restored each node independently. It found 335 and 420 at its seeds 1 and 3, and missed 438, 456, 11 and 283 in 17 to 24 each.
+The present one limits a scenario to one or two subjects, and sometimes restores all but a few nodes together. The redesign's redundancy is why mutants of one holder are hard to find:
+the others must all lose the write too.
+
 ## Lab tests on virtual time
 
 On two cores one real lab runs at a time, and most of its time is waiting. So the supervisor got a replaceable launcher, the proxies use package `host`,

@@ -1,7 +1,7 @@
 # A recovery started a key's retirement again
 
 The simulator found it (seed 114843049 of `unrestricted`). A scheduled rollover revoked a key, all replicas were rolled back, and every cache was wiped.
-The CA returned the revocation within a second, but a restored router used routes under the key for 2.1 cycles after the revocation, and would have for 2.6.
+The CA returned the revocation within a second, but a restored router still held the key 2.1 cycles after the revocation.
 
 **Cause.** The record's time was that of the certificate's withdrawal in the restored repository, so the 1.5 cycles of retirement began there.
 
@@ -9,3 +9,7 @@ The CA returned the revocation within a second, but a restored router used route
 
 **Test.** `TestRestoredScheduledRevocationKeepsItsTime`. **Cost.** That time is the member's word, and is the CA's request, which precedes the
 acknowledgement. It can only shorten the retirement of the member's own key.
+
+**Left.** That seed still has the finding: its router reads the rolled-back repository 0.1 s before the CA's push. A router counts the retirement from its last read that
+had the key, whatever the wall clocks say, so that a wrong clock loses no route. That is P4's exception for a lost revocation. If the router starts 7 s later, the
+scenario fails without the fix and passes with it.
