@@ -18,6 +18,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [router-memory](router-memory.md) | Cumulative attestations, key tables by rate, and compaction | An aged signing router: 197 MB to 99 |
 | [single-updates](single-updates.md) | The committing goroutine signs and writes a small update | About a quarter less CPU time for each update |
 | [update-path](update-path.md) | The transition log's unwritten records are in shared memory; recent changes precede a table; kernel routes are written once | A quarter less CPU time for each update in a lab |
+| [update-priority](update-priority.md) | Queued ordinary updates go before a storm's bulk work | Update p99 in a storm with batch signatures: about 50 ms to 27 |
 | [output-queue](output-queue.md) | An egress queue without I/O; an export change sends only what differs | Denying one of 300 routes: 300 UPDATEs to one withdrawal |
 | [router-core](router-core.md) | Arrays per peer under one lock, and markers for flow control | 4 bytes per unsigned route; tables and lock since replaced |
 | [router-table](router-table.md) | Candidates per prefix, chunked transactions and released pages | 500 peers: pauses of 24 s to under 0.1 s, and 1,068 MB to about 250 |
@@ -132,7 +133,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 
 | Entry | Decision | Gain |
 |---|---|---|
-| [virtual-time](virtual-time.md) | The federation in one deterministic process, through a replaceable host and a few changes to the runtime | Two virtual hours per minute; six known issues and nine of 12 mutants found |
+| [virtual-time](virtual-time.md) | The federation in one deterministic process, through a replaceable host and a few changes to the runtime | Two virtual hours per minute; ten known issues or their mutants, and nine of 12 other mutants, found |
 | [lab-scale](lab-scale.md) | A loopback address per lab, and a supervisor per 256 nodes | 1,994 processes on one machine |
 | [fault-scenarios](fault-scenarios.md) | Faults act from outside the daemons, at a rollover's phases | Soaks of over 10,000 rollovers and 1,000 faults without a violation |
 | [audit](audit.md) | Check root causes strictly, and consequences by time window | Caught five planted bugs; the windows were since replaced |
@@ -145,6 +146,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [baseline](baseline.md) | The first complete version is the reference for tuning | Its storm took 148 s on 16 hosts, and v0.1.0's 11 s |
 | [federation-runs](federation-runs.md) | Run 1,700 routers at full size; balance hosts by signed routes | The worst key's emergency: 24.3 s to 13.5 s |
 | [drain-scope](drain-scope.md) | A wave waits only for routers that may have the key | Later failures no longer hold a drain; a session reset no longer ends one |
+| [where-the-time-goes](where-the-time-goes.md) | `bench timeline` splits a rollover at full size by phase, machine and resource | The tables, beside the hardware's limits |
 | [continental](continental.md) | Lightweight members against real replicas on one machine; the full preset on 67 | 9,138 processes converge in 181 s; one large island holds most gates |
 | [figures-v0.1.0](figures-v0.1.0.md), with [its plot](scale-v0.1.0.svg) | Keep that release's published figures | The reference for v0.2.0's targets |
 | [figures-v0.2.0](figures-v0.2.0.md) | The same for v0.2.0, with a set of runs that its page omitted | The reference for the packed targets |
