@@ -362,7 +362,7 @@ func (m *member) advanceRouter(router *managedRouter, now time.Time) error {
 	if m.revokeUndrainableKeys(router, now) {
 		router.machine.Advance(now)
 	}
-	if !router.machine.IsKeyCreationDue() {
+	if !router.machine.IsKeyCreationDue(now) {
 		return nil
 	}
 	material, err := createRouterKey(m.GetIssuer(), router.machine.Policy.ASN, router.name, now)

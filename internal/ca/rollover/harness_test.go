@@ -94,7 +94,7 @@ func (h *harness) runSteps() {
 		h.now = h.now.Add(time.Nanosecond)
 		h.callRouter()
 		h.Advance(h.now)
-		if h.IsKeyCreationDue() {
+		if h.IsKeyCreationDue(h.now) {
 			material := createMaterial(h.generateID(), h.now)
 			material.ASN = h.Policy.ASN
 			h.AddStandby(material, h.now)

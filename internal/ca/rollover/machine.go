@@ -127,14 +127,24 @@ func (m *Machine) NeedsKey() bool {
 	return m.recovered && m.mayHoldKey() && m.findKeyInState(api.KeyStandby) == nil
 }
 
-// IsKeyCreationDue is NeedsKey for a driver that creates the key itself. In an emergency, the next standby waits for the commit of the
-// revocation or for another request. Every cache and router would otherwise process its publication during the re-sign.
-// See journal/where-the-time-goes.md.
-func (m *Machine) IsKeyCreationDue() bool {
-	isResigning := findFirst(m.Rollovers, func(r *Rollover) bool {
+// IsKeyCreationDue is NeedsKey for a driver that creates the key itself.
+func (m *Machine) IsKeyCreationDue(now time.Time) bool {
+	return m.NeedsKey() && !m.Policy.External && !now.Before(m.computeStandbyTime())
+}
+
+// maxStandbyDelay exceeds a drain without faults. See journal/bugs/long-emergency-leaves-no-standby.md.
+const maxStandbyDelay = 10 * time.Second
+
+// computeStandbyTime returns until when the next standby waits for the commit of an emergency's revocation, or zero. Every cache
+// and router would otherwise process its publication during the re-sign. See journal/where-the-time-goes.md.
+func (m *Machine) computeStandbyTime() time.Time {
+	r := findFirst(m.Rollovers, func(r *Rollover) bool {
 		return r.isExpedited() && (r.Phase == api.PhaseSwitch || r.Phase == api.PhaseDrain)
-	}) != nil
-	return m.NeedsKey() && !m.Policy.External && (!isResigning || m.findRolloverInPhase(api.PhaseQueued, api.PhasePublish) != nil)
+	})
+	if r == nil || m.findRolloverInPhase(api.PhaseQueued, api.PhasePublish) != nil {
+		return time.Time{}
+	}
+	return r.StartedAt.Add(convertSeconds(r.StageSeconds) + maxStandbyDelay)
 }
 
 func (m *Machine) mayHoldKey() bool { return !m.Quarantined && !m.Policy.Decommissioned }

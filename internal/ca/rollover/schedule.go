@@ -121,6 +121,7 @@ func (m *Machine) ComputeDeadline(now, limit time.Time) time.Time {
 	}
 	considerTime(m.computeReplacementTime())
 	considerTime(m.lostEmergencyDeadline)
+	considerTime(m.computeStandbyTime())
 	for _, key := range m.Keys {
 		switch key.State {
 		case api.KeyActive:

@@ -84,7 +84,7 @@ func (s *simulation) applyInput(process *simulatedCA, input func(*Machine)) {
 		machine.ApplyLedger(process.ledger, s.now)
 	}
 	machine.Advance(s.now)
-	if machine.IsKeyCreationDue() {
+	if machine.IsKeyCreationDue(s.now) {
 		material := createMaterial(s.generateID(), s.now)
 		process.createdSKIs = append(process.createdSKIs, material.SKI)
 		machine.AddStandby(material, s.now)

@@ -8,13 +8,14 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-func TestEmergencyDefersTheNextStandbyUntilItsRevocationOrAnotherRequest(t *testing.T) {
+func TestEmergencyDefersTheNextStandbyUntilItsRevocationATimeoutOrAnotherRequest(t *testing.T) {
 	for name, endDelay := range map[string]func(h *harness){
 		"revocation": (*harness).unblockAll,
+		"timeout":    func(h *harness) { h.runFor(maxStandbyDelay, day) },
 		"scheduled":  func(h *harness) { h.startRequest(api.RolloverRequest{}) },
 		"emergency": func(h *harness) {
 			h.checkPhase(h.startRequest(api.RolloverRequest{Emergency: true}), api.PhaseDrain)
-			h.unblockAll()
+			h.runFor(maxStandbyDelay, day)
 		},
 	} {
 		h := newHarness(t)
