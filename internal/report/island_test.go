@@ -171,6 +171,20 @@ func TestCacheThatHasNotForwardedTheLatestHeartbeatKeepsItsRouterAwaited(t *test
 	}
 }
 
+func TestRouterOfRelease03StaysInTheIslandWhileItMayRetainRoutes(t *testing.T) {
+	f := newIslandFixture()
+	f.sendReport("a", "b:no-relay")
+	f.sendReport("b", "a:no-relay")
+	f.sendReport("a", "b:retained")
+	f.sendReport("b", "c:no-relay") // That release lists only established sessions.
+	f.sendReport("b")
+	assert.Equal(t, "a b c", f.listAwaited())
+	f.now = f.now.Add(f.cycle.SessionLinger() + time.Second)
+	f.sendReport("a", "b:retained")
+	f.sendReport("b")
+	assert.Equal(t, "a", f.listAwaited(), "the session has lingered out")
+}
+
 func TestRestartOfAPeerDoesNotReviveARouterThatHasTimedOut(t *testing.T) {
 	f := newIslandFixture()
 	f.sendReport("b", "a")

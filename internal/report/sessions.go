@@ -88,7 +88,11 @@ func (s *routerState) updateSessions(previous *routerState, linger time.Duration
 	for _, earlier := range previous.sessions {
 		isForgotten := earlier.state == sessionEstablished || !earlier.expiresAt.IsZero() || !isSameProcess
 		if isForgotten && !earlier.hasExpired(now) && len(sessions) < maxSessionCount {
-			sessions = append(sessions, session{peerID: earlier.peerID, state: sessionEnded, expiresAt: cmp.Or(earlier.expiresAt, now.Add(linger))})
+			entry := session{peerID: earlier.peerID, state: sessionEnded, expiresAt: cmp.Or(earlier.expiresAt, now.Add(linger))}
+			if isSameProcess && earlier.state != sessionEnded && !earlier.isRelay { // Release 0.3 has no relay, and may retain the routes.
+				entry.state = sessionRetained
+			}
+			sessions = append(sessions, entry)
 		}
 	}
 	slices.SortStableFunc(sessions, func(x, y session) int { return cmp.Compare(x.peerID, y.peerID) })

@@ -330,7 +330,7 @@ func (t *topology) assignRole(v *vertex) {
 	var hasRoutes, lacksRelay bool
 	for index := range v.sessions {
 		entry := &v.sessions[index]
-		hasRoutes = hasRoutes || entry.state != sessionEnded
+		hasRoutes = hasRoutes || entry.state != sessionEnded && !entry.hasExpired(t.now)
 		lacksRelay = lacksRelay || entry.state == sessionEstablished && !entry.isRelay
 	}
 	switch {
