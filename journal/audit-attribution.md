@@ -111,8 +111,10 @@ An UPDATE then matches the peer's first unused change that requires it: an annou
 best route when the UPDATE can have been sent. That time follows the causes of the session's earlier UPDATEs, and is at most a hold time and the settle time ago. A match voids the earlier changes of that prefix.
 A healthy run costs nothing more. The second evaluation took 8 s for 20 million transitions, and is skipped above 50 million, since it keeps every change in memory.
 
-**What it no longer reports.** An UPDATE that is only late, which P2 does not forbid. One blind spot is new: a change that its successor cancelled before it was sent can exempt
+**What it no longer reports.** An UPDATE that is only late, which P2 does not forbid. It has new blind spots. A change that its successor cancelled before it was sent can exempt
 one UPDATE with its path, for a hold time, if the session has carried nothing newer.
+A model review found two more by reading, both on iBGP and without a time limit. A reflector's selection of an internal route that sent no UPDATE can exempt one withdrawal, since the rule
+does not know that route's source. A selection of a signed internal route exempts every change of the best external route until its withdrawal.
 
 Each run has 240 routers, 200 rollovers, default timers and 60 plain BGP observers. The first three were used to develop the rule, and the last two ran side by side on three cores after that.
 
