@@ -137,3 +137,7 @@ With the second evaluation, `make mutants` still fails each of its 40 labs with 
 
 **The limit.** On one core, routers got no processor time for 90 s, so 174 ends of sessions were logged for expired hold timers, and their routes were lost. BGP cannot tell that from a failure, and the audit reports it.
 That run also lost a replica, because the lab's request to start it timed out. A crash now explains the next start of its router however late that is; 21 starts there came after the settle time.
+
+**Removed.** Commit f579b198 has the second evaluation, and the commit that adds this paragraph removes it, with the rule for late starts. With three blind spots it is not as strict as the audit
+without it, and the audit must gain no exemption. Its result stands as a diagnosis: the violations of those starved runs were late UPDATEs, and no lost routes. Such a lab fails the audit again.
+An exact rule needs the sequence numbers of the second option.

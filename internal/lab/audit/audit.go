@@ -18,11 +18,7 @@ import (
 	"pathseal.example/pathseal/internal/operator/progress"
 )
 
-const (
-	stateRetryInterval = time.Second
-	// maxMatchedTransitionCount bounds the logs that are evaluated again with checkRequest.MatchesPaths, and so the memory of that.
-	maxMatchedTransitionCount = 50_000_000
-)
+const stateRetryInterval = time.Second
 
 // Options configures Run.
 type Options struct {
@@ -55,7 +51,9 @@ func Run(ctx context.Context, m *inventory.Inventory, options Options) (*Report,
 		return nil, err
 	}
 	step.Add(1)
-	logFindings, err := a.evaluateLogs(ctx, trace)
+	parts, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*checker.Findings, error) {
+		return h.evaluateLogs(ctx, trace.newRequest(h.listRouters()))
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -65,31 +63,12 @@ func Run(ctx context.Context, m *inventory.Inventory, options Options) (*Report,
 		return nil, err
 	}
 	step.Done()
-	parts := []*checker.Findings{logFindings, findings, checker.EvaluateCAs(trace.history, trace.getCutoffTime())}
+	parts = append(parts, findings, checker.EvaluateCAs(trace.history, trace.getCutoffTime()))
 	report := newReport(mergeFindings(parts), trace.history, m.SampleOneIn)
 	report.SkippedTableCount = len(m.ListNodes(identity.RoleRouter)) - tableCount
 	report.ErasedLogSeconds = trace.Activities.SumErasedPeriods().Seconds()
 	report.AuditSeconds = time.Since(startedAt).Seconds()
 	return report, nil
-}
-
-// evaluateLogs matches UPDATEs with their causes by class and time. If that leaves violations of P2, it repeats the evaluation by path.
-func (a *auditor) evaluateLogs(ctx context.Context, trace *causeTrace) (*checker.Findings, error) {
-	parts, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*checker.Findings, error) {
-		return h.evaluateLogs(ctx, trace.newRequest(h.listRouters()))
-	})
-	if err != nil {
-		return nil, err
-	}
-	findings := mergeFindings(parts)
-	if counts := findings.Counts[checker.P2]; trace.MatchesPaths || counts.Violations == 0 || counts.Checked > maxMatchedTransitionCount {
-		return findings, nil
-	}
-	trace, err = a.scanLogs(ctx, checkRequest{Evidence: trace.Evidence, AllSignatures: trace.AllSignatures, MatchesPaths: true})
-	if err != nil {
-		return nil, err
-	}
-	return a.evaluateLogs(ctx, trace)
 }
 
 // causeTrace is the lab's history, and the route changes that it explains.
@@ -115,11 +94,7 @@ func (a *auditor) traceCauses(ctx context.Context) (*causeTrace, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.scanLogs(ctx, checkRequest{Evidence: evidence, AllSignatures: a.options.AllSignatures})
-}
-
-func (a *auditor) scanLogs(ctx context.Context, request checkRequest) (trace *causeTrace, err error) {
-	trace = &causeTrace{checkRequest: request}
+	trace := &causeTrace{checkRequest: checkRequest{Evidence: evidence, AllSignatures: a.options.AllSignatures}}
 	trace.history, err = a.local.newHistory(&trace.checkRequest)
 	if err != nil {
 		return nil, err

@@ -37,8 +37,6 @@ type checkRequest struct {
 	// Activities is the result of checker.TraceCauses. It is nil in a request to scan.
 	Activities    checker.Activities
 	AllSignatures bool
-	// MatchesPaths is the parameter of checker.NewHistory.
-	MatchesPaths bool
 }
 
 // getCutoffTime returns the time up to which the evidence of every host is complete.
@@ -102,7 +100,7 @@ func (h *localHost) newHistory(request *checkRequest) (*checker.History, error) 
 	if err != nil {
 		return nil, err
 	}
-	return checker.NewHistory(h.fabric, origins, request.Evidence, request.MatchesPaths), nil
+	return checker.NewHistory(h.fabric, origins, request.Evidence), nil
 }
 
 func (h *localHost) collectEvidence(ctx context.Context) (*checker.Evidence, error) {

@@ -24,9 +24,6 @@ type Burst struct {
 	reason Reason
 	// changesSigning means that the peer's route changed between signed and unsigned.
 	changesSigning bool
-	// selected and received, the UPDATE that brought it, describe a single change of a History with matchesPaths.
-	selected selection
-	received update
 }
 
 // Bursts is sorted by class and start. Its text form is compact, because a large lab has millions.
@@ -56,13 +53,9 @@ func (s Bursts) findReason(start, end int64) (reason Reason) {
 	return reason
 }
 
-// insertBurst keeps the bursts of one class disjoint by merging those that overlap added. Single changes of one instant stay separate.
+// insertBurst keeps the bursts of one class disjoint by merging those that overlap added.
 func (s Bursts) insertBurst(added Burst) Bursts {
 	first, last := s.findOverlap(added.start, added.end)
-	if added.selected.isKnown && (first == last || s[first].selected.isKnown) {
-		return slices.Insert(s, last, added)
-	}
-	added.selected = selection{}
 	for _, burst := range s[first:last] {
 		added.start, added.end = min(added.start, burst.start), max(added.end, burst.end)
 		added.count = int32(min(int64(added.count)+int64(burst.count), math.MaxInt32))
@@ -71,21 +64,14 @@ func (s Bursts) insertBurst(added Burst) Bursts {
 	return slices.Replace(s, first, last, added)
 }
 
-func (b *Burst) listFlags() []*bool {
-	return []*bool{&b.changesSigning, &b.selected.isKnown, &b.selected.isInternal, &b.received.isWithdrawal, &b.received.mayBeExternal}
-}
-
 // MarshalText implements encoding.TextMarshaler.
 func (s Bursts) MarshalText() ([]byte, error) {
 	var data []byte
 	var previous Burst
 	for _, b := range s {
-		flags := int64(b.received.fingerprint)<<24 | int64(b.selected.fingerprint)<<8 | int64(b.reason)
-		for _, flag := range b.listFlags() {
-			flags <<= 1
-			if *flag {
-				flags |= 1
-			}
+		flags := int64(b.reason) << 1
+		if b.changesSigning {
+			flags |= 1
 		}
 		fields := [...]int64{
 			b.start - previous.start, b.end - b.start, int64(b.count), int64(b.class - previous.class), int64(b.peerIndex), flags,
@@ -113,12 +99,10 @@ func (s *Bursts) UnmarshalText(text []byte) error {
 			data = data[size:]
 		}
 		start := b.start + fields[0]
-		b = Burst{start: start, end: start + fields[1], count: int32(fields[2]), class: b.class + int32(fields[3]), peerIndex: int32(fields[4])}
-		flags := fields[5]
-		for _, flag := range slices.Backward(b.listFlags()) {
-			*flag, flags = flags&1 != 0, flags>>1
+		b = Burst{
+			start, start + fields[1], int32(fields[2]), b.class + int32(fields[3]),
+			int32(fields[4]), Reason(fields[5]>>1) % ReasonCount, fields[5]&1 != 0,
 		}
-		b.reason, b.selected.fingerprint, b.received.fingerprint = Reason(flags)%ReasonCount, uint16(flags>>8), uint16(flags>>24)
 	}
 	return err
 }

@@ -34,8 +34,6 @@ type logChecker struct {
 	requests      delivery
 	restartReason Reason
 	signingReason Reason
-	// startedAt is the time of the latest KindStart.
-	startedAt time.Time
 
 	peerStates   map[string]*peerState
 	lastPeerName string
@@ -74,14 +72,13 @@ func (c *logChecker) applyRecord(record *transition.Record) {
 		c.isAudited = c.recordsAll && !c.unaudited.containsTime(record.Time)
 		clear(c.unknownKeyReasons)
 	}
-	previousTime := c.now
 	c.beginRecord(record)
 	switch event := &record.Event; record.Kind {
 	case transition.KindRoute, transition.KindBest:
 		c.prefixIndex = c.findPrefixIndex(c.prefix, c.prefixIndex)
 	case transition.KindStart:
 		c.resetProcess()
-		c.evaluateRestart(previousTime)
+		c.evaluateRestart()
 	case transition.KindEnd:
 		c.resetProcess()
 	case transition.KindView:

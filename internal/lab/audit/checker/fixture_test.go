@@ -71,7 +71,6 @@ type testLab struct {
 	otherOrigins []uint32
 	// routerWithoutPacked names the router whose dump does not offer the packed format.
 	routerWithoutPacked string
-	matchesPaths        bool
 }
 
 // newTestLab returns a converged lab in which a scheduled rollover of r2 starts at second 100.
@@ -261,7 +260,7 @@ func (l *testLab) buildHistory() *History {
 	for _, asn := range l.otherOrigins {
 		prefixes[asn] = append(prefixes[asn], otherPrefix)
 	}
-	return NewHistory(fabric, NewOrigins(fabric, prefixes), []*Evidence{&l.evidence}, l.matchesPaths)
+	return NewHistory(fabric, NewOrigins(fabric, prefixes), []*Evidence{&l.evidence})
 }
 
 // traceCauses passes the activities through JSON, as the hosts of a lab do.

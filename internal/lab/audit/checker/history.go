@@ -32,8 +32,6 @@ type History struct {
 	*Fabric
 	*prefixClasses
 	requestIndex
-	// matchesPaths makes each prefix a class, and each best-route change a Burst with its path.
-	matchesPaths bool
 
 	keys      map[model.KeyID]*key
 	keysByASN map[uint32][]*key
@@ -62,15 +60,10 @@ type History struct {
 	statuses map[string][]inventory.StatusRecord
 }
 
-// NewHistory combines the evidence of all hosts. With matchesPaths, an UPDATE that took longer than the settle time
-// is matched with its cause too, which takes memory for each best-route change.
-func NewHistory(fabric *Fabric, origins *Origins, evidence []*Evidence, matchesPaths bool) *History {
-	named := listNamedPrefixes(evidence)
-	if matchesPaths {
-		named = slices.AppendSeq(named, maps.Keys(origins.indexes))
-	}
+// NewHistory combines the evidence of all hosts.
+func NewHistory(fabric *Fabric, origins *Origins, evidence []*Evidence) *History {
 	h := &History{
-		Fabric: fabric, prefixClasses: newPrefixClasses(origins, named), matchesPaths: matchesPaths,
+		Fabric: fabric, prefixClasses: newPrefixClasses(origins, listNamedPrefixes(evidence)),
 		requestIndex: requestIndex{
 			originations: map[originationKey]Intervals{}, commands: map[*inventory.Node]Intervals{},
 			rolloverRequests: map[string][]*inventory.RequestRecord{}, requestedRevocations: map[model.SKI]bool{},

@@ -142,11 +142,6 @@ func (c *RouterChecker) explainByPeer(input cause, route *transition.Route) Reas
 	if input.changesSigning {
 		input.reason = selectReason(input.peer.signingChanges.findReason(start, end), input.reason)
 	}
-	if c.matchesPaths && route.Cause != transition.CauseSession {
-		earliest := start - c.inventory.HoldTime.Duration().Milliseconds()
-		reason := input.peer.consumeCause(class, c.describeUpdate(route, input.peer.node), input.changesSigning, earliest, end)
-		input.reason = selectReason(input.reason, reason)
-	}
 	if c.mayBeExternalRoute(input.peer, route) {
 		input.reason = selectReason(input.reason, peerReason)
 	}

@@ -66,8 +66,6 @@ type Scanner struct {
 	// lastCause is that of the latest KindRoute record, for lastPrefix.
 	lastCause  cause
 	lastPrefix netip.Prefix
-	// lastUpdate describes that record if History.matchesPaths is set.
-	lastUpdate update
 	// openBursts holds the index in activity.Changes of the latest burst of each class and cause.
 	// Its keys have no times and no count. lastKey and lastIndex cache one entry.
 	openBursts map[Burst]int
@@ -105,12 +103,9 @@ func (s *Scanner) AddRecord(record *transition.Record) {
 		s.scanRoute(&record.Route)
 		s.lastCause = s.findCause(&record.Route)
 		s.lastPrefix = s.prefix
-		if peer := s.lastCause.peer; s.matchesPaths && peer != nil {
-			s.lastUpdate = s.describeUpdate(&record.Route, peer.node)
-		}
 		// No best route changes, but a peer without the relay gets the route unsigned.
 		if s.isAudited && record.Route.State == model.RouteRetired && isRetirement(&record.Route) {
-			s.addChange(s.lastCause, nil)
+			s.addChange(s.lastCause)
 		}
 	case transition.KindBest:
 		if s.lastPrefix != s.prefix {
@@ -118,7 +113,7 @@ func (s *Scanner) AddRecord(record *transition.Record) {
 		}
 		s.lastPrefix = (netip.Prefix{})
 		if s.isAudited {
-			s.addChange(s.lastCause, &record.Route)
+			s.addChange(s.lastCause)
 		}
 	}
 }
@@ -138,8 +133,7 @@ func (s *Scanner) scanRoute(route *transition.Route) {
 	}
 }
 
-// addChange takes the new best route, or nil if that is unknown.
-func (s *Scanner) addChange(c cause, best *transition.Route) {
+func (s *Scanner) addChange(c cause) {
 	key := Burst{class: s.classes[s.prefixIndex], peerIndex: noPeer, reason: c.reason, changesSigning: c.changesSigning}
 	if c.peer != nil && !c.reason.exemptsLoss() {
 		key.peerIndex = c.peer.index
@@ -147,17 +141,12 @@ func (s *Scanner) addChange(c cause, best *transition.Route) {
 			key.reason = ReasonPolicy
 		}
 	}
-	now := s.now.UnixMilli()
-	if s.matchesPaths {
-		key.start, key.end, key.count, key.selected, key.received = now, now, 1, s.describeSelection(best), s.lastUpdate
-		s.activity.Changes = append(s.activity.Changes, key)
-		return
-	}
 	exists := true
 	if key != s.lastKey {
 		s.lastKey = key
 		s.lastIndex, exists = s.openBursts[key]
 	}
+	now := s.now.UnixMilli()
 	if !exists || now-s.activity.Changes[s.lastIndex].end > s.getBurstGap().Milliseconds() {
 		s.lastIndex, s.openBursts[key] = len(s.activity.Changes), len(s.activity.Changes)
 		key.start, key.end = now, now
@@ -182,8 +171,6 @@ func (s *Scanner) findErasedPeriod(end time.Time) {
 // FinishScan returns the Activity of a log that was read up to the time end. The Scanner must not be used afterwards.
 func (s *Scanner) FinishScan(end time.Time) Activity {
 	s.findErasedPeriod(end)
-	slices.SortStableFunc(s.activity.Changes, func(a, b Burst) int {
-		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.start, b.start))
-	})
+	slices.SortFunc(s.activity.Changes, func(a, b Burst) int { return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.start, b.start)) })
 	return s.activity
 }

@@ -78,15 +78,12 @@ func (h *History) clampToAuditedPeriod(start, end time.Time) time.Time {
 	return start
 }
 
-// evaluateRestart takes the time of the previous process's last record. A crash since then explains this start, however late it is.
-func (c *logChecker) evaluateRestart(lastRecordAt time.Time) {
-	isCrash := func(f *fault) bool { return f.Type == faultCrash && f.stopsNode(c.router.ID) }
-	isCrashOfPrevious := func(f *fault) bool { return isCrash(f) && f.Start.After(c.startedAt) }
+func (c *logChecker) evaluateRestart() {
 	c.restartReason = ReasonNone
-	if c.hasFault(c.now.Add(-c.settleTime), c.now, isCrash) || c.hasFault(lastRecordAt, c.now, isCrashOfPrevious) {
+	if c.hasFault(c.now.Add(-c.settleTime), c.now, func(f *fault) bool { return f.Type == faultCrash && f.stopsNode(c.router.ID) }) {
 		c.restartReason = ReasonFault
 	}
-	c.signingReason, c.startedAt = c.restartReason, c.now
+	c.signingReason = c.restartReason
 	for _, peer := range c.peerStates {
 		peer.resetReason = c.restartReason
 	}

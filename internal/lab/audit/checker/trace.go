@@ -79,7 +79,7 @@ func (t *tracer) traceClass(class int32) {
 			t.addErasedBursts(index, class, erased)
 		}
 	}
-	slices.SortStableFunc(t.untraced, func(a, b routerBurst) int { return cmp.Compare(a.start, b.start) })
+	slices.SortFunc(t.untraced, func(a, b routerBurst) int { return cmp.Compare(a.start, b.start) })
 	// A burst with several causes gets one that exempts loss, if there is one.
 	t.propagateReasons(Reason.exemptsLoss)
 	t.propagateReasons(func(reason Reason) bool { return reason != ReasonNone })
@@ -112,12 +112,8 @@ func (t *tracer) propagateReasons(isAccepted func(Reason) bool) {
 				link := &t.links[burst.routerIndex][burst.peerIndex]
 				start := link.getEarliestSendTime(time.UnixMilli(burst.start)).UnixMilli()
 				end := burst.end + t.clockSkew.Milliseconds()
-				upstream := t.traced[link.peerRouterIndex].findReason(start, end)
-				if t.matchesPaths {
-					upstream = selectReason(upstream, t.traced[link.peerRouterIndex].findReason(link.findLatestCause(&burst.Burst, end)))
-				}
 				// A command to the peer is the cause only of changes that nothing else explains.
-				if burst.reason == ReasonPolicy {
+				if upstream := t.traced[link.peerRouterIndex].findReason(start, end); burst.reason == ReasonPolicy {
 					burst.reason = selectReason(upstream, ReasonPolicy)
 				} else {
 					burst.reason = selectReason(burst.reason, upstream)
@@ -138,7 +134,6 @@ func (t *tracer) propagateReasons(isAccepted func(Reason) bool) {
 type inboundLink struct {
 	delivery
 	peerRouterIndex int
-	isInternal      bool
 	// changes and signingChanges are the peer's.
 	changes, signingChanges Bursts
 	// consumedCounts says, for each of changes, how many received changes it has exempted.
@@ -146,16 +141,12 @@ type inboundLink struct {
 	// classStart to classEnd is the index range in changes of the class that was last looked up.
 	classStart, classEnd int
 	class                int32
-	// lastCauseAt is the time of the latest change that consumeCause has matched, and nextCauseIndexes
-	// holds, by class, the index of the one after the match within that class.
-	lastCauseAt      int64
-	nextCauseIndexes map[int32]int
 }
 
 func (h *History) newInboundLink(router, peer *inventory.Node, activities Activities) inboundLink {
 	return inboundLink{
 		delivery:        h.newDelivery(func(f *fault) bool { return f.cutsConnection(router.ID, peer.ID, scopeAll) }),
-		peerRouterIndex: h.routerIndexes[peer], class: -1, isInternal: router.ASN == peer.ASN, nextCauseIndexes: map[int32]int{},
+		peerRouterIndex: h.routerIndexes[peer], class: -1,
 		changes: activities[peer.Name].Changes, signingChanges: activities[peer.Name].SigningChanges,
 	}
 }
@@ -168,21 +159,16 @@ func (l *inboundLink) getChanges(class int32) Bursts {
 	return l.changes[l.classStart:l.classEnd]
 }
 
-func (l *inboundLink) getConsumedCounts() []int32 {
-	if l.consumedCounts == nil {
-		l.consumedCounts = make([]int32, len(l.changes))
-	}
-	return l.consumedCounts
-}
-
 // consumeChange reports whether the peer made a change from start to end that has not yet exempted
 // a received one. A best-route change causes at most one UPDATE on each session.
 func (l *inboundLink) consumeChange(class int32, start, end int64) bool {
-	consumedCounts := l.getConsumedCounts()
+	if l.consumedCounts == nil {
+		l.consumedCounts = make([]int32, len(l.changes))
+	}
 	first, last := l.getChanges(class).findOverlap(start, end)
 	for index := l.classStart + first; index < l.classStart+last; index++ {
-		if consumedCounts[index] < l.changes[index].count {
-			consumedCounts[index]++
+		if l.consumedCounts[index] < l.changes[index].count {
+			l.consumedCounts[index]++
 			return true
 		}
 	}
