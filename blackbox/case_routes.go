@@ -143,7 +143,7 @@ func (l *caseLab) expectHeldStage(routerName string) {
 	type blockingRouter struct{ Cause string }
 	type progress struct {
 		Phase           string
-		BlockingRouters []blockingRouter
+		BlockingRouters []blockingRouter `json:"holdouts"`
 	}
 	var current progress
 	holds := waitUntil(4*l.Cycle, func() bool {
