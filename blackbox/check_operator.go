@@ -85,25 +85,30 @@ func (c *checker) checkSamples() {
 // countRevokedInjections returns how many injected routes the sampled router must mark invalid
 // while its peer, whose view was older, may not have withdrawn them.
 func (c *checker) countRevokedInjections(s sample, peerName string) (count int) {
-	peerSerial := 0
-	sentAt := s.Start
+	retainedAt := s.Start
 	if e := c.findInterval(s.Start); e.RestartedRouter == peerName {
-		// Graceful restart retains what the peer had sent when its sessions ended.
+		// Graceful restart retains what the peer had sent when its sessions ended, beside what it has sent since.
 		for _, u := range c.Updates {
-			if !u.Prefix.IsValid() && u.Observer.Router == peerName && e.contains(u.Time) && u.Time.Before(sentAt) {
-				sentAt = u.Time
+			if !u.Prefix.IsValid() && u.Observer.Router == peerName && e.contains(u.Time) && u.Time.Before(retainedAt) {
+				retainedAt = u.Time
 			}
 		}
 	}
-	for _, other := range c.Samples {
-		if other.Router == peerName && other.End.Add(deliveryAllowance).Before(sentAt) {
-			peerSerial = other.View.Serial
+	peerSerials := map[time.Time]int{retainedAt: 0, s.Start: 0}
+	for sentAt := range peerSerials {
+		for _, other := range c.Samples {
+			if other.Router == peerName && other.End.Add(deliveryAllowance).Before(sentAt) {
+				peerSerials[sentAt] = other.View.Serial
+			}
 		}
 	}
 	for _, route := range c.Injections {
 		key := c.keys[route.OriginSKI]
-		if key != nil && route.Time.Before(sentAt.Add(s.End.Sub(s.Start))) &&
-			(route.Mutation == "" || route.Replaces) && key.revokedSerial > peerSerial && c.mayHaveRevocationRecord(key, s.End) {
+		mayBeSent := func(sentAt time.Time) bool {
+			return route.Time.Before(sentAt.Add(s.End.Sub(s.Start))) && key.revokedSerial > peerSerials[sentAt]
+		}
+		if key != nil && (route.Mutation == "" || route.Replaces) && (mayBeSent(retainedAt) || mayBeSent(s.Start)) &&
+			c.mayHaveRevocationRecord(key, s.End) {
 			count++
 		}
 	}
