@@ -27,3 +27,48 @@ traced, the CA requested the revocation 1.3 and 2.5 s after the start, and its p
 - That third run failed otherwise, under "no session is reset". A router's view was stale for 0.15 s, so it restarted the session of the peer that sends
   forgeries, as the manual allows. The checker accepts that only if one of its samples shows the fallback, which lasted 20 ms. The check is
   unchanged and can fail again in this way: it reads no logs, so any replacement would be weaker.
+
+# The independent check after v0.3.0
+
+A model that had written none of the product listed the promises of the brief and the manual, read the code behind the newest ones, and ran and extended
+[the black box](independent-check.md). It reads no log and no audit. All labs were real processes on a tmpfs, with a 4 s cycle.
+
+## Method
+
+The earlier cases and rounds record BGP peers, RTR and RRDP clients and operators under crashes, pauses, partitions and restored disks. Six new cases (`requests_*`) add members' operators.
+These add, remove and list ROAs and providers, race two hosts for each join token, revoke tokens, credentials and keys, and start rollovers and emergencies.
+Every second command goes to one CA alone, which can be a standby or a superseded one. Meanwhile CAs or hosting processes and one replica at a time fail at random.
+The checker replays the acknowledged requests, and compares every later answer and each cache's last payloads with that.
+
+## Runs
+
+| Commit | Run | Result |
+|---|---|---|
+| 3856b91a | Whole, on a disk that other work saturated | Stopped after three minutes, without a result |
+| 3856b91a | Whole; seeds 1332484637 and 3512959112 | 205 of 206 cases and two of four rounds passed. See the first three mistakes below. |
+| Without the fixes | Three new cases | **Two wrong refusals** by a superseded CA |
+| With the first fix | The new cases in both formats; seeds 2755783010 and 2507459148 | **One more** in the second run. The first failed only under the fourth mistake. |
+| f692806e | Two rounds with `--dial-cas` (seed 2702297988), and two also with `--hosted-cas` (2548598175) | Passed. The latter left out `ca_faults` and `total_outage`, which would fail one process several times at once. |
+| 1fe0216e | The new cases; seed 4075707804 | Passed |
+| 46544f8f | Rounds; seed 2181072223 | Three of four passed; see the fifth mistake. The cases were stopped at the sixth. |
+
+## Faults of the product
+
+- [A superseded CA refused requests from its old state](bugs/superseded-ca-refuses-from-old-state.md), and a CA took the delayed answer to another read for its own.
+- [`federation release` took any standby for a member that has moved out](bugs/release-trusts-any-standby.md).
+- [Large responses locked a hosted member's operators out](bugs/large-responses-lock-out-hosted-operators.md), a gap in 4ba6d9d5.
+
+Reading found all three, and the random faults showed that the first fix was incomplete. Reading d79f3185, 3856b91a, the write basis, recent reads and shared lease renewals found no fault.
+
+**"Has lost its lease" under load** did not reproduce. Six labs, each on one core with 40 busy loops, accepted 1,147 emergencies without it, with own and hosted CAs, with and without standbys,
+at cycles of 2 and 60 s. The CA gives that text whenever a request's context ends. The one traced instance was a restarted CA that took a request before it had learnt that it was the standby.
+A real takeover and a client that disconnects log it too. A command repeats a rollover or a revocation once at the successor.
+
+## Mistakes of the check
+
+1. `manifest_expires_behind_cut_off_signer` sent a command 7 ms after restarting the CA. It now waits for the listener.
+2. One round had stale views while three more labs and a build ran on its cores. The checker itself recorded nothing for 10 s. No check was changed.
+3. The rounds dated a scheduled revocation by its CRL. After a loss of quorum the ledger's entry came 0.25 s earlier, and caches rightly dropped the key. The rounds now take the earlier of the two commits.
+4. The new check of joined credentials expected another error text, and that unused credentials outlast a two-minute authority.
+5. A router showed four invalid routes from a restarted peer, all injected under keys that emergencies had revoked. The allowance counted the two retained ones, but not the two sent since. On that record it is now exactly four.
+6. A rename had detached the field `holdouts` from its JSON name, so one check always failed.
