@@ -42,6 +42,8 @@ per cycle, so 85% of the `promised` seeds use a cycle of 30 s and take 5 to 15 s
 
 The run had 42 faults and no finding, on v0.3.0's CAs. Each of three routers changed its key at least twice, seven times in all.
 
+A run on the redesigned CAs had 38 faults, seven revoked keys and no finding, and took 23 minutes on a shared core.
+
 ## Power
 
 Measured on v0.3.0 with the injection points. The generator has no sequence of a known issue. Its themes (isolation, outages of replicas, a return to a backup)
@@ -86,7 +88,7 @@ It leaves out the enrolment of routers, ASPAs, `freeze` in a file, TLS revocatio
 if two recoveries have each lost a change of one subject. Caches are judged only through their routers.
 
 137 seeds ran on the unmodified build and 285 on mutants. They found one bug,
-[a repeated quarantine](bugs/takeover-after-recovery-repeats-lifted-quarantine.md), and four mistakes of the model.
+[a repeated quarantine](bugs/takeover-after-recovery-repeats-lifted-quarantine.md), and five mistakes of the model.
 One of those hid a real limit: if only a router still has a scheduled revocation, it takes that key's routes unsigned until the next rollover, and the signer has no alarm.
 The second invariant's rule applied to nothing until a mutant survived a scenario that was written for it: the router's status omits its caches. Only the last 60 seeds had that rule,
 and the fixed seeds now require that it applies.
@@ -102,13 +104,14 @@ unmodified build has no finding. Seeds that lack a command which the mutant need
 | 438 | Neither a command in the standby's directory nor the standby commits a request | 29 (25) |
 | 456 | After a recovery, a CA that becomes active adds the ROAs of its file | 72 (36) |
 | 335 | After a recovery, it withdraws those that its file lacks; the issue also needed the ROA to be restored and added again | 107 (42) |
+| 12 | A revocation needs a leader | 67 (24) of `unrestricted` |
 | 11 | A router ignores its records | Missed in four seeds that were selected for their restores. A scenario of three steps shows it. |
 | 283 | Caches keep nothing on disk | Missed in 25, and in three more that were selected for their restores |
 | 50 | `certify` reads only its directory | Missed in 108 (28) |
 | 363 | Only trust anchors hold the federation's log | Seed 6 lost a member's revocation, which is not the issue's symptom. Not continued. |
-| 12, 444 | A revocation needs a leader; certificates come only from the publication point | Not run |
+| 444 | Certificates come only from the publication point | Missed in 42 (16) |
 
-With the six that were found in v0.3.0 itself, that makes ten. The four mutants are easier to trigger than their issues were.
+With the six that were found in v0.3.0 itself, which include 12, that makes ten. The first four mutants are easier to trigger than their issues were.
 A first generator drew from all commands at once and restored each node independently. It found 335 and 420 at its seeds 1 and 3, and missed 438, 456, 11 and 283 in 17 to 24 each.
 The present one limits a scenario to one or two subjects, and sometimes restores all but a few nodes together. The redesign's redundancy is why mutants of one holder are hard to find:
 the others must all lose the write too.

@@ -119,12 +119,17 @@ func (f *federation) replaceCAKey(asn uint32, flags []string) {
 	var members []api.Member
 	_ = f.fetchJSON(f.listAnchors()[0], api.PathMembers, &members) // The model then has no key to check.
 	endWrite := func(bool, *node) {}
-	if index := slices.IndexFunc(members, func(member api.Member) bool { return member.ASN == asn && !member.Revoked }); index >= 0 {
+	if index := slices.IndexFunc(members, func(member api.Member) bool { return member.ASN == asn && !member.Revoked }); index >= 0 &&
+		f.model.unfinishedCARolloverCounts[asn] == 0 { // Otherwise the command may join the rollover to the listed key.
 		ski := members[index].SKI
 		subject := fmt.Sprintf("CA key %s of AS%d is replaced", ski, asn)
 		endWrite = f.beginRegisterWrite(f.getMembersRegister(subject, func(members []api.Member) bool {
 			return !slices.ContainsFunc(members, func(member api.Member) bool { return member.SKI == ski && !member.Revoked })
 		}), true)
 	}
-	endWrite(f.sendCommand(nil, append([]string{"ca", "rollover", fmt.Sprint(asn)}, flags...)...), nil)
+	f.model.unfinishedCARolloverCounts[asn]++
+	isAcknowledged := f.sendCommand(nil, append([]string{"ca", "rollover", fmt.Sprint(asn)}, flags...)...)
+	if endWrite(isAcknowledged, nil); isAcknowledged {
+		f.model.unfinishedCARolloverCounts[asn]--
+	}
 }

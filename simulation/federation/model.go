@@ -18,6 +18,8 @@ type model struct {
 	signingKeys map[*node][]keyUse
 	// rolloverCounts and pendingRolloverCounts count the ended and the running 'rollover start' commands.
 	rolloverCounts, pendingRolloverCounts map[*node]int
+	// unfinishedCARolloverCounts counts the running and the failed 'ca rollover' commands of each network.
+	unfinishedCARolloverCounts map[uint32]int
 	// revokedMembers holds the networks that may be revoked. Their nodes are not judged.
 	revokedMembers map[uint32]bool
 	// servedAt is the last time at which the repository served, or had too few replicas.
@@ -42,7 +44,7 @@ type keyUse struct {
 
 func newModel(cycle time.Duration) model {
 	return model{
-		cycle: cycle, revokedMembers: map[uint32]bool{},
+		cycle: cycle, revokedMembers: map[uint32]bool{}, unfinishedCARolloverCounts: map[uint32]int{},
 		revocations: map[keymodel.SKI]time.Time{}, signingKeys: map[*node][]keyUse{},
 		rolloverCounts: map[*node]int{}, pendingRolloverCounts: map[*node]int{},
 		revocationWrites: map[keymodel.SKI]*write{}, stored: writeSet{},
