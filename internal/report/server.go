@@ -38,6 +38,7 @@ type Server struct {
 	pending changeQueue
 	// networkMutexes maps an ASN to the *sync.Mutex of useAggregatorAs.
 	networkMutexes sync.Map
+	inProgress     requestTracker
 
 	mutex      sync.Mutex
 	aggregator *Aggregator // nil while suspended
@@ -206,12 +207,17 @@ func (s *Server) Serve(writer http.ResponseWriter, request *http.Request, caller
 }
 
 func (s *Server) dispatchRequest(request *http.Request, caller identity.Identity) (any, error) {
-	switch path := request.URL.Path; {
+	source := requestSource{caller, request.URL.Path}
+	if s.inProgress.hasOverdueRequest(source) {
+		return nil, errOverdue
+	}
+	switch path := source.path; {
 	case path == pathGates && caller.Role == identity.RoleCA:
 		var input GateRequest
 		if err := httpapi.ReadBoundedJSON(request, caller.ASN, maxMessageBytes, &input); err != nil {
 			return nil, err
 		}
+		defer s.inProgress.addRequest(source, input.Wait)()
 		return s.queryGates(request.Context(), caller.ASN, &input)
 	case path == pathSurvey && caller.Role == identity.RoleCA:
 		var input SurveyRequest
@@ -224,6 +230,7 @@ func (s *Server) dispatchRequest(request *http.Request, caller identity.Identity
 		if err := httpapi.ReadBoundedJSON(request, caller.ASN, maxMessageBytes, &input); err != nil {
 			return nil, err
 		}
+		defer s.inProgress.addRequest(source, input.Wait)()
 		var incompleteIndexes []int
 		var err error
 		if path == pathSubmit {
