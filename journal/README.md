@@ -151,6 +151,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [figures-v0.1.0](figures-v0.1.0.md), with [its plot](scale-v0.1.0.svg) | Keep that release's published figures | The reference for v0.2.0's targets |
 | [figures-v0.2.0](figures-v0.2.0.md) | The same for v0.2.0, with a set of runs that its page omitted | The reference for the packed targets |
 | [figures-first-packed](figures-first-packed.md) | The figures of packed signatures before their tuning | The reference for that tuning |
+| [figures-scale](figures-scale.md) | Keep the earlier figures of 420 and 2,500 networks | The reference for the final runs |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Keep the bug fixes, and measure the storm again | None: a packed storm takes about 8% longer |
 | [final-checks](final-checks.md) | Run every check on the fixed code | Two races removed from the black-box tests |
 

@@ -7,7 +7,7 @@ In the `storm` preset, an emergency's phases after the drain were slower than un
 
 ## Runs
 
-`bench emergency` on the hosts of [docs/scale.md](../docs/scale.md), seed 1. **Each row is one run**, on the seed that was profiled, and
+`bench emergency` on the hosts of [figures-scale](figures-scale.md), seed 1. **Each row is one run**, on the seed that was profiled, and
 on three different sets of virtual machines. Every audit passed. The builds also gained other changes to packed ingress and egress,
 which explain the worst key and an unknown part of the rest. The budget did not allow each change to be measured alone.
 

@@ -1,6 +1,6 @@
 # The norrland preset at full size
 
-[docs/scale.md](../docs/scale.md) has the hardware and the method. Each figure here is one run.
+[figures-scale](figures-scale.md) has the hardware and the method. Each figure here is one run.
 
 ## Wrong guesses
 

@@ -17,11 +17,11 @@ the lab's proxies, a user-space tunnel and the network stack) / on disk / stolen
 
 ## The first table
 
-One run, at the commit before the changes below. Times are seconds from the request. The single emergencies are the median of three. The audit passed without a warning.
+One run, at a commit close to 9ed18d68. Times are seconds from the request. The single emergencies are the median of three. The audit passed without a warning.
 
 | Job and phase | Routers | 50% | 90% | Last | Shares | What the hosts do, or wait for | Why the last was last |
 |---|---|---|---|---|---|---|---|
-| **Worst key**, 37 million routes. Revoked after **3.53** (3.35 to 4.28); limit 0.4 | | | | | 20 / 3 / 0 / 12 / 65 | | |
+| **Worst key**, 393 million re-signs. Revoked after **3.53** (3.35 to 4.28); limit 0.27 | | | | | 20 / 3 / 0 / 12 / 65 | | |
 | Publish, key at the routers, stage gate | | 0 | 0 | 0 | | The standby is staged. | |
 | Switch | 1 | | | 0.02 | 8 / 0 / 0 / 10 / 83 | The CA calls its router. | |
 | Re-sign | 2,881 | 0.81 | 1.41 | 2.70 | 35 / 3 / 0 / 14 / 47 | Each hop waits for the one before. A router's time is 19% ECDSA, 25% garbage collection and 13% scheduling. | Waiting for others: its host was 44% idle, and it had a median router's work. |
@@ -29,7 +29,7 @@ One run, at the commit before the changes below. Times are seconds from the requ
 | Drain gate | 1 | | | 3.34 | 12 / 3 / 0 / 12 / 73 | The second round, through one leader and every cache | The busiest federation host lost 30% to the hypervisor. |
 | Revoke | 1 | | | 3.53 | 43 / 6 / 0 / 16 / 35 | The commit, while every router already applies the record | |
 | Purge | 3,600 | 3.50 | 3.72 | 4.50 | 48 / 9 / 1 / 16 / 27 | Every cache validates, and every router copies its key list for three caches. | A slower machine: 54% stolen, 7% idle |
-| **Minor key**, 16,000 routes. Revoked after **1.91** (1.79 to 3.22); limit 0.24 | | | | | 24 / 4 / 0 / 12 / 60 | | |
+| **Minor key**, 393,000 re-signs. Revoked after **1.91** (1.79 to 3.22); limit 0.24 | | | | | 24 / 4 / 0 / 12 / 60 | | |
 | Switch | 1 | | | 0.03 | 6 / 1 / 0 / 7 / 85 | | |
 | Re-sign | 2,881 | 0.29 | 0.63 | 1.14 | 37 / 5 / 0 / 13 / 45 | **Not the re-signs:** ECDSA is 3% of a router. The next standby is published meanwhile; views are 24% and garbage collection 40%. | Waiting for others in two runs, a slower machine in one |
 | First probe round ends; drain gate | 1 | | | 1.28; 1.74 | 10 / 4 / 0 / 14 / 72 | As above | The busiest federation host lost 46%. |
@@ -51,12 +51,84 @@ One run, at the commit before the changes below. Times are seconds from the requ
 | 78 scheduled rollovers under standing failures, until the revocation | | 156 | | 210 | not sampled | Hold and restart timers of routers that have just failed | A fault |
 | 22 emergencies among them | | 152 | | 210 | | The same | A fault |
 
-The limits count a round trip as 30 ms. An fsync takes under 1 ms here, and no job had more than 1% on disk.
+The limits count a round trip as 30 ms. The counts of signatures are from the second run. An fsync takes under 1 ms here, and no job had more than 1% on disk.
 
 | Job | Count | Limit, s |
 |---|---|---|
 | Minor key | Eight round trips: three for six hops of re-signs, one for the answers, two for the second round, two for the commit with its two fsyncs | 0.24 |
 | With a new key | Five more: two for the commit, two for the caches' reads, one for the reports | 0.4 |
-| Worst key | The same eight, and about 90 CPU s of ECDSA (19% of the routers' 470) on 496 cores. Its 340 MB are 5 MB for each host. | 0.4 |
-| Federation-wide | Each cache reads about 16 MB, which is 4 s from five replicas at 10 Gbit/s, and checks 17,000 RSA signatures (1.6 s on all cores). The routers' ECDSA is about 1.5 s. | 7 |
+| Worst key | The same eight, and 8.5 million verifications and 0.95 million signatures at 1.5 µs on 496 cores. Its 340 MB are 5 MB for each host. | 0.27 |
+| Federation-wide | Each cache reads about 16 MB, which is 4 s from five replicas at 10 Gbit/s, and checks 17,000 RSA signatures (1.6 s on all cores). The routers' 508 million verifications and 64 million signatures are 1.7 s. | 7 |
 | Ordinary update | Six hops, of which three in four cross sites | 0.07 |
+
+## Changes
+
+Single emergencies mostly wait for a few hosts that are busy with new views. The federation-wide one is busy everywhere, with views and probes. So every change removes such work.
+
+The budget allowed no full-size run for each. The own gains are `bench control --scale 0.08`, seeds 21 to 23, each commit in turn with its parent on four cores of a loaded machine.
+That lab has 288 probes where the full one has 3,134, and its lightweight caches validate nothing.
+
+| Commit | Change | Own gain |
+|---|---|---|
+| 601f8f7d | An order's revocation records wait for the paced read of their publication, at most 8 s, as scheduled ones do. They had bypassed that pacing. Any other revocation stays immediate. | **None shown:** a router's CPU time for each key of an order, 708, 704, 641 µs to 677, 662, 672. The pacing is 1.4 s at that size. |
+| 9e6ca83c | An emergency publishes its next standby with the revocation, not during the re-sign. | For an emergency, CPU ms: a router 8, 7, 8 to 5, 5, 5; a cache 11, 9, 9 to 5, 7, 6; the leader 248, 216, 231 to 198, 210, 197 |
+| 58aa69b6 | A cache exchanges 3,000 probes once a second, not every 0.4 s. | **None shown:** 666, 600, 640 µs to 831, 674, 556 |
+| 5fbb1540 | A router's caches share one key list, and the union of their probes reuses its buffers. | `BenchmarkAdoptOneRollover`: 5.0 MB to 3.3 MB; 9.3, 9.1, 8.7 ms to 8.9, 9.3, 8.1 |
+
+The second run still had a timer that published the standby after 3 s. It hit the worst key's second probe round, and 27788b82 removed it.
+The price is that a second emergency during the first one's drain must publish and stage its key.
+Delaying the caches' reads instead was rejected without being built: the probe and the publication reach a cache at about the same time.
+
+## The second table
+
+One run at 5fbb1540, on other virtual machines. The busiest federation host lost about half of its time to the hypervisor, against a third before. The limits are the same.
+
+| Job and phase | Routers | 50% | 90% | Last | Shares | What the hosts do, or wait for | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| **Worst key.** Revoked after **3.56** (2.75 to 4.40): no gain | | | | | 19 / 2 / 0 / 15 / 64 | | |
+| Switch | 1 | | | 0.01 | | | |
+| Re-sign | 2,881 | 0.63 | 1.14 | 2.38 | 29 / 1 / 0 / 16 / 54 | The previous hop | Waiting for others: 83% idle. In the other two runs its host lost 36% and 61%. |
+| First probe round ends; drain gate | 1 | | | 2.51; 3.42 | 20 / 3 / 0 / 16 / 61 | The second round, and the timer's publication | The busiest federation host lost 55%. |
+| Revoke | 1 | | | 3.56 | 40 / 2 / 0 / 18 / 39 | The commit | |
+| Purge | 3,600 | 3.56 | 3.82 | 5.06 | 48 / 7 / 1 / 16 / 28 | New views | A slower machine: 41% stolen, 6% idle |
+| **Minor key.** Revoked after **1.49** (1.37 to 1.57) | | | | | 18 / 2 / 0 / 15 / 65 | | |
+| Re-sign | 2,881 | 0.18 | 0.42 | 0.77 | 19 / 2 / 0 / 16 / 62 | The previous hop | Waiting for others |
+| First probe round ends; drain gate | 1 | | | 0.87; 1.36 | 11 / 3 / 0 / 15 / 71 | The leader and the federation's caches | Their busiest host lost 48%. |
+| Revoke | 1 | | | 1.49 | 38 / 4 / 0 / 17 / 42 | The commit | |
+| Purge | 3,600 | 1.53 | 1.79 | 2.95 | 49 / 7 / 0 / 15 / 29 | Two new views, since the standby now follows the record. **The last router is 0.2 s later than before.** | A slower machine: 50% stolen, 5% idle |
+| **With a new key.** Revoked after **3.01** | | | | | 20 / 2 / 0 / 18 / 59 | | |
+| Publish | 1 | | | 0.11 | 28 / 1 / 0 / 16 / 54 | | |
+| Key at the caches and routers | 3,600 | 0.29 | 0.56 | 1.55 | 45 / 5 / 0 / 16 / 33 | New views | A slower machine: 70% stolen |
+| Stage gate and switch | 1 | | | 1.62 | 12 / 1 / 0 / 18 / 69 | That machine | |
+| **Federation-wide**, no faults. Last key revoked after **222** | | | | | 47 / 5 / 0 / 14 / 33 | Routers 42,000 CPU s (105,000 before), caches 9,300 (30,000) | |
+| Publish | 3,600 | 8.3 | 15.7 | 18.4 | 55 / 6 / 0 / 13 / 25 | The replicas; the busiest was 9% idle. | A slower machine: 37% stolen |
+| Keys at the caches and routers | 3,600 | 19.7 | 23.1 | 53.9 | 60 / 6 / 0 / 12 / 22 | Validation | A slower machine: 55% stolen, 2% idle |
+| Stage gate; switch | 3,600 | 61.6 | 75.7 | 80.9 | 51 / 6 / 0 / 15 / 27 | That machine's reports, up to the 60 s timeout. **12 s later than before.** | The same |
+| Re-sign | 3,170 | 129 | 144 | 167 | 40 / 4 / 0 / 15 / 41 | Presumably the postponement of re-signs; not traced | The same machine |
+| Drain gate; revoke | 3,600 | 180 | 204 | 222 | 48 / 6 / 0 / 13 / 33 | Probe rounds. A router's time is 17% answers, 17% views and 31% garbage collection. | Waiting for others |
+| Purge | 3,600 | 222 | 223 | 225 | 50 / 6 / 0 / 12 / 32 | | A slower machine |
+| **Ordinary update**: median, 90%, slowest 1% | 299,950 | 0.098 | 0.147 | 0.213 | 12 / 5 / 0 / 22 / 61 | The distance. More was stolen than in the first run. | |
+
+## The federation-wide emergency under faults
+
+| Faults | Result |
+|---|---|
+| The standing failures, until 220 s | Of 1,320 answering members, 15% had their keys revoked within 26 s, half after 410 s and the last after 475 s. **That is worse than the 320 and 332 s of an [earlier run](figures-scale.md)**, on other machines and with other drain rules. The cause was not traced. |
+| From 20 to 246 s, a site of 16 hosts is cut off, and a host of routers and one of a replica are without power | After 11 minutes routes were still queued, mostly on the host with the slowest purges. **The emergency did not finish:** 2,600 of 7,200 keys were left after 20 minutes, and the budget ended before the deadline of 30. |
+
+In the second the leader, whose host lost 59%, **collapsed**. Its goroutine profile had 41,000 requests waiting for the networks' mutexes, and one CA's evidence was over four minutes old while most hosts were 80% idle.
+A client repeats a request through another replica every 3 s and gives up after about 45 s, and a follower's stream carries no cancellation. So a leader that was 3 s late got up to five times the load, and served abandoned requests.
+It now refuses a caller's further requests while one is a second overdue, which bounds the queue at about one per caller and path. **Only unit tests cover that; it has not run at full size.**
+
+## What stands in the way of twice the limit
+
+| Job | Over the limit | Obstacle | Measurement |
+|---|---|---|---|
+| Worst key | 13 times | A gate waits for the last of 2,881 routers, so for any slow host on a path. | 90% re-sign in 1.1 s and the last in 2.4 s, with the hosts 54% idle and then 82%. |
+| Minor key | 6 times | The same, and every answer reaches one leader through three caches. | The second round takes 0.49 s against 0.06. A job costs the leader 3.3 to 3.7 CPU s and each federation cache 2.2. Followers would have to merge reports. |
+| Any purge | | A router and a cache work on all keys for one change, and 125 of them share 8 cores. | The hosts are 56% busy and 15% stolen. A minor job costs all routers 250 CPU s, under 0.1 s each, which would not matter on machines of their own. |
+| Federation-wide | 30 times | Every router answers every probe and follows every view: work that grows with the square of the federation. | 52,000 CPU s, against 1,700 of signatures at the limit |
+| Standing failures | | A drain waits for the hold and restart timers of routers that have just failed, or routes would be lost. | 7 of 100 rollovers took under 10 s. The others ended in groups, at 181, 211 and 275 s. |
+
+Also seen, and left: starved routers take their caches for overdue and open relayed sessions, until a federation cache refuses them at 8,192. The count of members that are `done` in
+`rollover status --all` still falls and rises. Not run for lack of budget: BFD, aged tables, and the rollovers under standing failures on the second build.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Prints a scenario of docs/scale.md for a started lab. Needs jq.
+# Prints a scenario of journal/figures-scale.md for a started lab. Needs jq.
 set -euo pipefail
 
 usage="usage: $0 skew|storm LAB_DIRECTORY"
