@@ -75,8 +75,8 @@ That lab has 288 probes where the full one has 3,134, and its lightweight caches
 | 58aa69b6 | A cache exchanges 3,000 probes once a second, not every 0.4 s. | **None shown:** 666, 600, 640 µs to 831, 674, 556 |
 | 5fbb1540 | A router's caches share one key list, and the union of their probes reuses its buffers. | `BenchmarkAdoptOneRollover`: 5.0 MB to 3.3 MB; 9.3, 9.1, 8.7 ms to 8.9, 9.3, 8.1 |
 
-The second run still had a timer that published the standby after 3 s. It hit the worst key's second probe round, and 27788b82 removed it.
-The price is that a second emergency during the first one's drain must publish and stage its key.
+The second run still had a timer that published the standby after 3 s. It hit the worst key's second probe round, and e008c979 raised it to 10 s.
+The price is that a second emergency within that time must publish and stage its key.
 Delaying the caches' reads instead was rejected without being built: the probe and the publication reach a cache at about the same time.
 
 ## The second table
