@@ -114,11 +114,14 @@ One run at 5fbb1540, on other virtual machines. The busiest federation host lost
 | Faults | Result |
 |---|---|
 | The standing failures, until 220 s | Of 1,320 answering members, 15% had their keys revoked within 26 s, half after 410 s and the last after 475 s. **That is worse than the 320 and 332 s of an [earlier run](figures-scale.md)**, on other machines and with other drain rules. The cause was not traced. |
-| From 20 to 246 s, a site of 16 hosts is cut off, and a host of routers and one of a replica are without power | After 11 minutes routes were still queued, mostly on the host with the slowest purges. **The emergency did not finish:** 2,600 of 7,200 keys were left after 20 minutes, and the budget ended before the deadline of 30. |
+| From 20 to 246 s, a site of 16 hosts is cut off, and a host of routers and one of a replica are without power | After 11 minutes routes were still queued, mostly on the host with the slowest purges. **The emergency stalled:** 2,592 of 7,200 keys were left after 22 minutes. All replicas were then restarted, still on the old build; another one led, and it finished 90 s later. |
 
 In the second the leader, whose host lost 59%, **collapsed**. Its goroutine profile had 41,000 requests waiting for the networks' mutexes, and one CA's evidence was over four minutes old while most hosts were 80% idle.
 A client repeats a request through another replica every 3 s and gives up after about 45 s, and a follower's stream carries no cancellation. So a leader that was 3 s late got up to five times the load, and served abandoned requests.
 It now refuses a caller's further requests while one is a second overdue, which bounds the queue at about one per caller and path. **Only unit tests cover that; it has not run at full size.**
+
+**The second run has no audit verdict.** To save budget, one audit was to cover all of it. Its scan took six minutes, and its coordinator was then killed at 27 GB of RSS, on a host of 32 GB.
+It holds every router's changes at once. The first run's audit took 276 s. Audit each job before the next, and a cut-off site from a host with more memory.
 
 ## What stands in the way of twice the limit
 
