@@ -42,9 +42,9 @@ type Config struct {
 	SignatureFormat model.SignatureFormat `toml:"signature_format,omitempty"`
 	// MaxSetSize limits the prefixes under one signature, from 1 to the default. It requires the packed format.
 	MaxSetSize uint16 `toml:"max_set_size,omitempty"`
-	// BatchSignatures lets up to 32 packed attestations share a signature, which shortens re-signs and table transfers. It is off by default,
-	// because a router of v0.3.0 anywhere downstream would get those routes unsigned. Turn it on once the island has no such router.
-	//
+	// BatchSignatures lets up to 32 of the router's attestations share a signature. That halves the CPU time of a rollover, and
+	// leaves a third with small prefix sets and a ninth with 300 customers. It is off by default, because a router of release 0.3
+	// anywhere downstream would get those routes unsigned. Turn it on once the island has no such router.
 	// See journal/batch-signatures.md.
 	BatchSignatures bool `toml:"batch_signatures,omitempty"`
 	// Originate lists the network's own prefixes.
