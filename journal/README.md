@@ -18,7 +18,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [router-memory](router-memory.md) | Cumulative attestations, key tables by rate, and compaction | An aged signing router: 197 MB to 99 |
 | [single-updates](single-updates.md) | The committing goroutine signs and writes a small update | About a quarter less CPU time for each update |
 | [update-path](update-path.md) | The transition log's unwritten records are in shared memory; recent changes precede a table; kernel routes are written once | A quarter less CPU time for each update in a lab |
-| [update-priority](update-priority.md) | Queued ordinary updates go before a storm's bulk work | Update p99 in a storm with batch signatures: about 50 ms to 27 |
+| [update-priority](update-priority.md) | Bulk transactions wait for the queued ordinary updates | The update p99 during a storm: half |
 | [output-queue](output-queue.md) | An egress queue without I/O; an export change sends only what differs | Denying one of 300 routes: 300 UPDATEs to one withdrawal |
 | [router-core](router-core.md) | Arrays per peer under one lock, and markers for flow control | 4 bytes per unsigned route; tables and lock since replaced |
 | [router-table](router-table.md) | Candidates per prefix, chunked transactions and released pages | 500 peers: pauses of 24 s to under 0.1 s, and 1,068 MB to about 250 |
@@ -150,6 +150,8 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [continental](continental.md) | Lightweight members against real replicas on one machine; the full preset on 67 | 9,138 processes converge in 181 s; one large island holds most gates |
 | [figures-v0.1.0](figures-v0.1.0.md), with [its plot](scale-v0.1.0.svg) | Keep that release's published figures | The reference for v0.2.0's targets |
 | [figures-v0.2.0](figures-v0.2.0.md) | The same for v0.2.0, with a set of runs that its page omitted | The reference for the packed targets |
+| [figures-v0.3.0](figures-v0.3.0.md) | The manual's figures from v0.2.0 to the batch signatures | Includes those on 16 hosts and with IFMA |
+| [final-figures](final-figures.md) | The commits and seeds of the manual's figures | The missed targets and the remaining regressions |
 | [figures-first-packed](figures-first-packed.md) | The figures of packed signatures before their tuning | The reference for that tuning |
 | [figures-scale](figures-scale.md) | Keep the earlier figures of 420 and 2,500 networks | The reference for the final runs |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Keep the bug fixes, and measure the storm again | None: a packed storm takes about 8% longer |

@@ -26,7 +26,7 @@ A shared tree has a cost in privacy, which a model review found: a network that 
 
 **The default.** An old router two hops downstream cannot verify a leaf, and nobody between can convert one. A safe default needs a request for plain attestations
 that floods upstream, a re-sign under unchanged keys that routers pass on, and routes held back until it arrives. That is a new protocol with its own timers, for one release's
-upgrade, so it was not built. A router without the setting gains less: [the manual](../docs/performance.md#re-signing-storm) has both.
+upgrade, so it was not built. A router without the setting gains less: [the manual](figures-v0.3.0.md#re-signing-storm) has both.
 
 ## Each change by itself
 
@@ -93,7 +93,7 @@ suggests that the wait is for a holder that has lost its processor. None came ne
 
 ## Distance to the roofline
 
-The manual has [the comparison with v0.3.0](../docs/performance.md#re-signing-storm). On 32 cores the ordinary updates are up to 40% of what remains: 7 cores for 0.4 s.
+The manual has [the comparison with v0.3.0](figures-v0.3.0.md#re-signing-storm). On 32 cores the ordinary updates are up to 40% of what remains: 7 cores for 0.4 s.
 Locally and without them, the storm takes about 3 CPU seconds. The estimated limit was 2.1, and hashing alone 0.4.
 
 | Part | Share |
