@@ -11,6 +11,7 @@
 | Memory; route server; `--merged` (the Xeon) | 24494dbe | 52001 to 52023 |
 | Ingest, hosted CAs, cryptography, and the benchmarks in `interop` | That commit's changes to the table and the benchmarks, on main of 20 minutes earlier | 53001 to 53042 |
 
+- cfd76877 had the audit's matching of late UPDATEs, which 3dc3530d removed as less strict. The other storms, and the earlier runs of `bench failures`, passed without it.
 - `bench failures` has two seeds of each kind, not three. Before the last fix of the drain (3856b91a, seeds 51001 to 51004), the medians were 0.24 to 0.73 s, and the p99 1.6 to 119 s without BFD and 1.9 to 4.7 s with it.
 - The virtual cores waited 1,900 s for the host during the 450 s of the storms with sets of one and BGPsec, and 340 s during those with sets of six. The idle p99 reached 67 ms. They were not repeated.
 - Two of the first three runs of `bench peers` ended without a result, and their messages were not kept. The same three seeds then passed on two machines.
