@@ -75,8 +75,11 @@ func (s *state) describeMemberProgress(order *ledger.Order, asn uint32, presence
 	row.RouterCount = len(hasKeyLeft)
 	if row.RemainingKeyCount == 0 {
 		row.State, row.RevokedSeconds = api.MemberDone, max(revokedAt.Sub(order.Request.At), 0).Seconds()
-		if isUnfinished && presence.isRunning[asn] {
+		if isUnfinished { // State must not depend on presence, which lacks running CAs while they or their replica are slow.
 			row.State = api.MemberPurging
+			if !presence.isRunning[asn] {
+				row.ManualCause = api.ManualStoppedCA
+			}
 		}
 		return row
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/ledger"
@@ -37,7 +38,7 @@ type OrderQuery struct {
 const (
 	MemberWaiting   = "waiting"   // its CA has not started
 	MemberReplacing = "replacing" // its CA has started, and keys are left
-	MemberPurging   = "purging"   // its keys are revoked, and its CA waits for the routers to confirm that
+	MemberPurging   = "purging"   // its keys are revoked, and its CA has yet to record that the routers have confirmed that
 	MemberDone      = "done"
 )
 
@@ -90,6 +91,13 @@ func (p *OrderProgress) ListManualMembers() (members []MemberProgress) {
 		}
 	}
 	return members
+}
+
+// IsFinished reports whether no key is left, and no running CA waits for a purge.
+func (p *OrderProgress) IsFinished() bool {
+	return !slices.ContainsFunc(p.Progress, func(member MemberProgress) bool {
+		return member.RemainingKeyCount > 0 || member.State == MemberPurging && member.ManualCause != ManualStoppedCA
+	})
 }
 
 // CAPresence is what one replica knows of the members' CAs.

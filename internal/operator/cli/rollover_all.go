@@ -124,7 +124,7 @@ func newOrderReporter(command *cobra.Command) func(*api.OrderProgress) bool {
 			printedLine = line
 			reporter.Printf("%s", line)
 		}
-		return !slices.ContainsFunc(progress.Progress, func(member api.MemberProgress) bool { return member.State != api.MemberDone })
+		return progress.IsFinished()
 	}
 }
 

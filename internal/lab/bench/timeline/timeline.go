@@ -214,7 +214,7 @@ func (b *benchmark) runOrder(ctx context.Context) error {
 	for isDone := false; err == nil && !isDone; clock.Sleep(ctx, settleDelay) {
 		var order api.OrderProgress
 		order, err = scenario.FetchLatestOrder(ctx, b.inventory)
-		isDone = !slices.ContainsFunc(order.Progress, func(member api.MemberProgress) bool { return member.State != api.MemberDone })
+		isDone = order.IsFinished()
 	}
 	return err
 }

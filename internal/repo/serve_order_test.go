@@ -1,0 +1,54 @@
+package repo
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+func TestMemberStateInAnOrderDoesNotDependOnThePresenceOfItsCA(t *testing.T) {
+	current, member := newCertifiedState(t, ledgerFormatVersion)
+	key := member.certifyRouter("r1")
+	applyEntry := func(entry ledger.Entry) {
+		entry.Time = time.Now()
+		current.Ledger = *current.Ledger.ApplyEntries(entry)
+	}
+	applyEntry(ledger.Entry{
+		Kind: ledger.KindKeyPublished, Member: firstASN, Router: "r1", ASN: firstASN, SKI: key.SKI, ExpiresAt: key.NotAfter,
+	})
+	applyEntry(ledger.Entry{Kind: ledger.KindReplacementOrdered, ID: "o", ExpiresAt: time.Now().Add(time.Hour)})
+	order := current.Ledger.ListOrders()[0]
+	describeProgress := func(isRunning bool) *api.OrderProgress {
+		row := current.describeMemberProgress(&order, firstASN, federationPresence{isRunning: map[uint32]bool{firstASN: isRunning}})
+		require.Equal(t, 1, row.KeyCount)
+		return &api.OrderProgress{Progress: []api.MemberProgress{row}}
+	}
+	assertState := func(expectedState string, isFinishedWithCA, isFinishedWithoutCA bool) {
+		t.Helper()
+		for isRunning, isFinished := range map[bool]bool{true: isFinishedWithCA, false: isFinishedWithoutCA} {
+			progress := describeProgress(isRunning)
+			assert.Equal(t, expectedState, progress.Progress[0].State, "isRunning %t", isRunning)
+			assert.Equal(t, isFinished, progress.IsFinished(), "state %s, isRunning %t", expectedState, isRunning)
+		}
+	}
+	assertState(api.MemberWaiting, false, false)
+
+	emergencyID := order.FormatEmergencyID("r1")
+	applyEntry(ledger.Entry{Kind: ledger.KindEmergencyRequested, Member: firstASN, Router: "r1", ID: emergencyID})
+	assertState(api.MemberReplacing, false, false)
+
+	applyEntry(ledger.Entry{
+		Kind: ledger.KindKeyRevoked, Cause: ledger.CauseEmergency, Member: firstASN, Router: "r1", ASN: firstASN, SKI: key.SKI,
+	})
+	assertState(api.MemberPurging, false, true)
+	assert.Equal(t, api.ManualStoppedCA, describeProgress(false).Progress[0].ManualCause)
+
+	applyEntry(ledger.Entry{Kind: ledger.KindEmergencyFinished, Member: firstASN, ID: emergencyID})
+	assertState(api.MemberDone, true, true)
+	assert.Empty(t, describeProgress(false).ListManualMembers())
+}
