@@ -45,12 +45,43 @@ The checker replays the acknowledged requests, and compares every later answer a
 | Commit | Run | Result |
 |---|---|---|
 | 3856b91a | Whole, on a disk that other work saturated | Stopped after three minutes, without a result |
-| 3856b91a | Whole; seeds 1332484637 and 3512959112 | 205 of 206 cases and two of four rounds passed. See the first three mistakes below. |
+| 3856b91a | Whole; seeds 1332484637 and 3512959112 | 201 of 202 cases and two of four rounds passed. See the first three mistakes below. |
 | Without the fixes | Three new cases | **Two wrong refusals** by a superseded CA |
 | With the first fix | The new cases in both formats; seeds 2755783010 and 2507459148 | **One more** in the second run. The first failed only under the fourth mistake. |
 | f692806e | Two rounds with `--dial-cas` (seed 2702297988), and two also with `--hosted-cas` (2548598175) | Passed. The latter left out `ca_faults` and `total_outage`, which would fail one process several times at once. |
 | 1fe0216e | The new cases; seed 4075707804 | Passed |
 | 46544f8f | Rounds; seed 2181072223 | Three of four passed; see the fifth mistake. The cases were stopped at the sixth. |
+| **3d5e370b** | All 214 cases; seed 1808605116 | **Passed.** 125 lost no route, and the others only in the periods that the manual permits. |
+| **ea40137d** | Rounds; seed 1371315002 | **Passed**, with 546 rollover commands, 2,274 injected routes and 2,055,760 recorded updates. |
+
+The two commits differ in one change of the product, 698c0bdf, which the cases did not include.
+
+## Promises and verdicts
+
+The counts are those of the last two runs. "Holds" means that they found no violation outside the [manual's exceptions](../docs/promises.md#exceptions).
+
+| Promise | Source | Checks | Verdict |
+|---|---|---|---|
+| P1: only correctly signed paths are valid, and no forgery is accepted | Brief | 5,727,588 | Holds |
+| P2: a scheduled rollover loses no route, also with stale caches and across restarts | Brief | 3,892,256 | Holds |
+| P3: acknowledged publications and revocations survive a minority's crash | Brief | 1,140,593 | Holds |
+| P4: revoked keys go within two cycles, and cut-off routers are flagged stale | Brief | 489,854 | Holds |
+| P5: routes across a legacy hop are unsigned and reachable | Brief | 11,930,914 | Holds |
+| An emergency revokes within 0.6 cycle, and is in the key report | Brief, emergency | 36 in the cases, and the rounds' | Holds |
+| The schedule replaces a key within its lifetime, unless it is frozen | Brief, rollover | 18 | Holds |
+| The stage gate waits for a cut-off router, and an island's gates for no timer | rollover | 26 | Holds |
+| A quarantined router gets no key | emergency | 38 | Holds |
+| Each replica reports every key that signed, and serves the federation's revocations as SLURM | monitoring, cache | 10,960 | Holds |
+| A revoked or expired member keeps its origins | concepts | 30,588 | Holds |
+| A router without caches stays fresh through the relay | router | 102 | Holds |
+| Acknowledged changes of ROAs and providers survive takeovers, moves and a recovery, and no CA answers from an older state | takeover, hosted-cas | 12,477, and 144 at the caches | Holds after the fixes |
+| Acknowledged emergencies and key revocations survive those too, also with routers that dial their CA | emergency, hosted-cas | Part of P3 | Holds |
+| A move between a hosted and an own CA loses no route | hosted-cas | Two labs, part of P2 | Holds |
+| A token serves one key, and none after its revocation | credentials | 338 | Holds |
+| Revoked credentials stay refused, and others keep working | credentials | 178 | Holds |
+| Certificates of nodes, memberships and operators renew during faults | credentials | Four labs that outlast their first certificates | Holds |
+| A hosted member reads and changes only its own CA | Threat model | Requests for another's CA are tested only by `TestHostedMemberReachesOnlyItsOwnCA`. | Read, not checked from outside |
+| Speed and scale, other vendors' software, upgrades, key stores, the route server, the rejection of paths by ASPA, and orders for every key | Brief, their pages | None | Not checked here |
 
 ## Faults of the product
 
