@@ -54,7 +54,7 @@ The checker replays the acknowledged requests, and compares every later answer a
 | **3d5e370b** | All 214 cases; seed 1808605116 | **Passed.** 125 lost no route, and the others only in the periods that the manual permits. |
 | **ea40137d** | Rounds; seed 1371315002 | **Passed**, with 546 rollover commands, 2,274 injected routes and 2,055,760 recorded updates. |
 
-The two commits differ in one change of the product, 698c0bdf, which the cases did not include.
+The two commits differ in one change of the product, 698c0bdf, which the cases did not include. Neither run has 81d8bdb4 or a later change.
 
 ## Promises and verdicts
 
