@@ -225,6 +225,18 @@ func TestDrainShowsItsOverrideOnlyOnceItHasStalled(t *testing.T) {
 	require.WithinDuration(t, testStart.Add(CertificateLifetime-day), h.GetRollover(id, h.now).Deadline, time.Minute)
 }
 
+func TestStageGateShowsItsOverrideOnlyOnceItHasStalled(t *testing.T) {
+	h := newHarness(t)
+	h.Policy.SilenceTimeout = 210 * time.Second
+	h.blockedEvidence = createBlockingRouterEvidence()
+	id := h.holdInPhase(api.PhaseStage)
+	require.Zero(t, h.GetRollover(id, h.now).Deadline)
+	h.runFor(209*time.Second, 10*time.Second)
+	require.Zero(t, h.GetRollover(id, h.now).Deadline)
+	h.runFor(2*time.Second, time.Second)
+	require.WithinDuration(t, testStart.Add(CertificateLifetime-day), h.GetRollover(id, h.now).Deadline, time.Minute)
+}
+
 func TestDrainThatOnlySilentRoutersHoldShowsWhenTheyAreSkipped(t *testing.T) {
 	h := newHarness(t)
 	h.blockedEvidence = createCutOffEvidence()

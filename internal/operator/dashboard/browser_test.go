@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 type browserPage struct {
@@ -138,4 +140,20 @@ func TestBrowserShowsFullFederation(t *testing.T) {
 	page.expectText("#routers tr", "AS64496")
 	page.expectCount("#routers tr", 1)
 	page.expectText("#totals", "in 2 networks")
+}
+
+func TestBrowserShowsNoRateWithoutRoutesAndNoResignTimeWithoutASwitch(t *testing.T) {
+	nodes := generateFederation()
+	authority := &nodes[len(nodes)-1]
+	authority.Keys = authority.Keys[:1]
+	current := authority.Keys[0].Current
+	current.Drain.RouteCount, current.Deadline = 0, time.Time{}
+	authority.History = []api.Rollover{{ID: "standby", Router: "r0", Phase: api.PhaseDone, DrainResult: api.DrainComplete,
+		StartedAt: time.Now(), FinishedAt: time.Now()}}
+	server := httptest.NewServer(NewHandler(&staticSource{nodes: nodes}, true))
+	defer server.Close()
+	page := startBrowser(t)
+	page.runActions(chromedp.Navigate(server.URL))
+	page.waitUntil(`document.querySelector("#rollovers .detail")?.textContent === "no route left"`)
+	page.expectText("#history .result", "no re-sign")
 }
