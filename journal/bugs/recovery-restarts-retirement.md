@@ -11,5 +11,8 @@ The CA returned the revocation within a second, but a restored router still held
 acknowledgement. It can only shorten the retirement of the member's own key.
 
 **Left.** That seed still has the finding: its router reads the rolled-back repository 0.1 s before the CA's push. A router counts the retirement from its last read that
-had the key, whatever the wall clocks say, so that a wrong clock loses no route. That is P4's exception for a lost revocation. If the router starts 7 s later, the
+had the key, whatever the wall clocks say, so that a wrong clock loses no route. P4's exception for a lost revocation ends when a holder returns it, so this is a known issue. If the router starts 7 s later, the
 scenario fails without the fix and passes with it.
+
+`knownissues/scripts/disk-rollback-restarts-retirement` shows it on real processes, at a cycle of 10 s: the revocation returned 21 s after its acknowledgement, and the
+route stayed in use for 15 s more. So P4's two cycles hold from the revocation's return, not from its acknowledgement. A key that an emergency has revoked is never retired.
