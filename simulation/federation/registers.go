@@ -51,7 +51,10 @@ func (f *federation) getFreezeRegister(asn uint32) *register {
 		readValue: func(ca *node) (bool, error) {
 			var statuses []api.RolloverStatus
 			err := f.fetchJSON(ca, api.PathRollovers, &statuses)
-			return slices.ContainsFunc(statuses, func(status api.RolloverStatus) bool { return status.Frozen }), err
+			if slices.ContainsFunc(statuses, func(status api.RolloverStatus) bool { return status.Frozen != statuses[0].Frozen }) {
+				err = errors.New("only some of its routers are frozen")
+			}
+			return len(statuses) > 0 && statuses[0].Frozen, err
 		}})
 }
 

@@ -143,6 +143,11 @@ func (f *federation) checkConvergence(n *node) error {
 
 // checkDecisions compares the converged federation with the model.
 func (f *federation) checkDecisions() {
+	for _, router := range f.listNodes(identity.RoleRouter) {
+		if router.Signing {
+			f.getFreezeRegister(router.ASN) // A network that no step has frozen is judged too.
+		}
+	}
 	f.checkRegisters(true)
 	roa := f.getROARegister()
 	hasExtraROA, isCertain := f.getExpectedValue(roa)
