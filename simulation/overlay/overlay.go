@@ -36,6 +36,10 @@ var insertions = []insertion{
 		"waitReasonSyncMutexLock: true, waitReasonSyncRWMutexRLock: true, waitReasonSyncRWMutexLock: true,\n"},
 	// Determinism.
 	{"runtime/proc.go", "func retake(now int64) uint32 {\n", "if true { return 0 }\n"},
+	// The global run queue, which holds the callers of runtime.Gosched, is read only when the local one is empty.
+	// schedtick also counts the runtime's own goroutines, such as the scavenger, which run on real time.
+	{"runtime/proc.go", "if pp.schedtick%61 == 0", " && false"},
+	{"runtime/malloc.go", "func mallocgc(size uintptr, typ *_type, needzero bool) unsafe.Pointer {\n", "countAllocation(size)\n"},
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {\n", "if bubble := getg().bubble; bubble != nil { return bubble.now }\n"},
 	{"runtime/rand.go", "\tglobalRand.state.Init(*seed)\n", "globalRand.state.Init([32]byte{})\n"},
 	{"runtime/rand.go", "func rand() uint64 {\n", "if getg().bubble != nil { return drawSeeded() }\n"},

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"syscall"
 	"testing"
@@ -41,6 +42,19 @@ func TestHostFreezesGoroutinesAndTimers(t *testing.T) {
 		process.Resume()
 		time.Sleep(time.Minute)
 		assert.Equal(t, 5, tickCount)
+	})
+}
+
+// The unmodified scheduler resumes the caller within 61 switches, and counts those to goroutines that run on real time too.
+func TestHostResumesGoschedAfterAllRunnableGoroutines(t *testing.T) {
+	runInWorld(t, 1, func(t *testing.T, _ *virtual.World) {
+		const goroutineCount = 200
+		finishedCount := 0
+		for range goroutineCount {
+			go func() { finishedCount++ }()
+		}
+		runtime.Gosched()
+		assert.Equal(t, goroutineCount, finishedCount)
 	})
 }
 

@@ -19,6 +19,9 @@ type schedulerState struct {
 //go:linkname seedScheduler
 func seedScheduler(seed uint64)
 
+//go:linkname getAllocatedBytes
+func getAllocatedBytes() uint64
+
 //go:linkname runInBubble
 func runInBubble(main func())
 

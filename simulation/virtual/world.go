@@ -50,13 +50,16 @@ func NewWorld(seed uint64) *World {
 	}
 }
 
-// collectGarbage collects while all other goroutines are blocked, so that it does not change their order.
+// collectGarbage collects while all other goroutines are blocked, so that it does not change their order. A collection empties
+// each sync.Pool, which changes the later random draws. So the trigger is not the heap's size, which differs between two runs.
 func collectGarbage() {
 	debug.SetGCPercent(-1)
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	var previousBytes uint64
 	for range time.Tick(heapCheckPeriod) {
 		metrics.Read(samples)
-		if live := samples[0].Value.Uint64(); samples[1].Value.Uint64() > live+max(live, minGarbageBytes) {
+		if allocatedBytes := getAllocatedBytes(); allocatedBytes-previousBytes > max(samples[0].Value.Uint64(), minGarbageBytes) {
+			previousBytes = allocatedBytes
 			runtime.GC()
 		}
 	}
