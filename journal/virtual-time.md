@@ -11,7 +11,7 @@ The tests waited in real time, with cycles of 3 s. They never ran the default ti
 |---|---|---|
 | A clock, network and disk in every constructor | About 200 calls of `time.Now`, `Since` and `Until` in the daemons, plus those inside `crypto/tls`, `crypto/x509` and `context` | Not built: it changes most files, and still cannot pause or kill a node |
 | One process-wide `host.Host` that `main` installs | 29 files; one interface call per socket transfer | Chosen for TCP, the boot clock, the boot ID, netlink and `fsync`. `forbidigo` keeps it true. |
-| Insertions into the runtime, in the simulator's build only | 18 insertions and 80 new lines; a new Go release may move an anchor | Chosen for what belongs to the runtime |
+| Insertions into the runtime, in the simulator's build only | 20 insertions and about 100 new lines; a new Go release may move an anchor | Chosen for what belongs to the runtime |
 
 `bench ingest --prefixes 100000`, before and after the injection, alternately on a busy machine, in routes per CPU second:
 signed 51,710, 39,379 and 44,950 against 45,457, 41,740 and 52,824; unsigned 1.42, 1.25 and 1.49 million against 1.25, 1.22 and 1.43.
@@ -25,9 +25,27 @@ against 1.70, 1.54, 1.60 and 1.65. No cost shows within that noise.
 - **A wall clock per machine,** beside a monotonic one.
 - **Waits for a mutex.** They stop virtual time, so a contended lock that is held across a flush or a request would hang the run.
 - **Determinism.** One processor, no preemption, garbage collection only while all goroutines are blocked, and seeded `select`, map and timer
-  orders. Two runs of a scenario write the same log, at a load average above 200 too. Reduction and a fixed set of seeds depend on that.
+  orders. Two runs of a scenario write the same log; [one exception under load](#the-scavenger-changed-the-schedule) is fixed. Reduction and a fixed set of seeds depend on that.
 
 So the wall clock is not injected from `main`, as had been planned.
+
+## The scavenger changed the schedule
+
+`TestScenarioDeterminesTheLog` failed twice on loaded cores; one pair of logs diverged 0.3 virtual seconds after a collection. The scheduler reads
+the global run queue, which holds the callers of `runtime.Gosched` (the replicas' multiplexer is one), at every 61st switch. It counts the switches to the scavenger,
+which the `sysmon` thread wakes on real time after each collection. The simulator now reads that queue only when the local one is empty.
+
+| Disturbance of seed 2 at dfa64600 | Divergent logs before | After |
+|---|---|---|
+| `sysmon` alone stopped with `ptrace` from virtual second 12 until 13.2, 13.3 or 17 | 4 of 6 | 0 of 6 |
+| The same for 0.2 to 1.5 s at random | 1 of 8 | 0 of 8 |
+| The same for 3 to 5 s at random | 0 of 7 | 0 of 6 |
+
+The divergent log has the timestamp of the original failure, to the nanosecond. At e2cd05b7 nothing diverged in 27 runs with SIGSTOP, with `sysmon` at idle priority or with shorter stops of it.
+
+A collection empties each `sync.Pool`, and a refill can draw map seeds. Its trigger was the heap's size, which differed by 10 to 80 kB between runs, against
+a growth of about 3 MB between two checks. No failure was traced to that. The trigger is now the sum of the requested sizes, which differed by at most 1 kB in four intervals of
+five, and by 66 kB in one, for an unknown reason. So a scenario that comes that close to the threshold can still have two logs.
 
 ## Speed
 
