@@ -118,7 +118,7 @@ One run at 5fbb1540, on other virtual machines. The busiest federation host lost
 
 In the second the leader, whose host lost 59%, **collapsed**. Its goroutine profile had 41,000 requests waiting for the networks' mutexes, and one CA's evidence was over four minutes old while most hosts were 80% idle.
 A client repeats a request through another replica every 3 s and gives up after about 45 s, and a follower's stream carries no cancellation. So a leader that was 3 s late got up to five times the load, and served abandoned requests.
-It now refuses a caller's further requests while one is a second overdue, which bounds the queue at about one per caller and path. **Only unit tests cover that; it has not run at full size.**
+It now refuses a caller's further requests while one is a second overdue, which bounds the queue at about one per caller and path. **It has not run at full size,** only [at 300 networks](#the-refusal-on-real-processes).
 
 **The second run has no audit verdict.** To save budget, one audit was to cover all of it. Its scan took six minutes, and its coordinator was then killed at 27 GB of RSS, on a host of 32 GB.
 It holds every router's changes at once. The first run's audit took 276 s. Audit each job before the next, and a cut-off site from a host with more memory.
@@ -134,4 +134,35 @@ It holds every router's changes at once. The first run's audit took 276 s. Audit
 | Standing failures | | A drain waits for the hold and restart timers of routers that have just failed, or routes would be lost. | 7 of 100 rollovers took under 10 s. The others ended in groups, at 181, 211 and 275 s. |
 
 Also seen, and left: starved routers take their caches for overdue and open relayed sessions, until a federation cache refuses them at 8,192. The count of members that are `done` in
-`rollover status --all` still falls and rises. Not run for lack of budget: BFD, aged tables, and the rollovers under standing failures on the second build.
+`rollover status --all` fell and rose, which is [since fixed](bugs/done-members-return-to-purging.md). Not run for lack of budget: BFD, aged tables, and the rollovers under standing failures on the second build.
+
+## The refusal on real processes
+
+A model review tried 698c0bdf against its parent, in the lab of `bench control --scale 0.12`: 184 or 183 members, 432 routers, 864 keys and one order.
+The two builds ran at the same time, on two cores each of a loaded machine. The backlog is the number of goroutines in `dispatchRequest`, from a profile every 8 s.
+The lightweight routers carry no routes, so there is no audit.
+
+| How the leader was slowed | Build | Largest backlog | Median member; last key revoked, s |
+|---|---|---|---|
+| One core, stopped for 370 ms of every 400, until 110 s. **Both lost the leadership, so this compares nothing.** | Parent | 798 | 84; 108 |
+| | Refusal | 266 | 76; 97 |
+| 5 ms of sleep under the report server's mutex, until 130 s; seed 1 | Parent | 3,514 | **No active key by 130 s**; 244 keys left at 156 s, when the run ended |
+| | Refusal | 814 | 92; 131 |
+| The same until 150 s; seed 2, with the cores exchanged | Parent | 3,283 | **No active key by 150 s**, when the run ended |
+| | Refusal | 759 | 81; 123 |
+
+Stopping the process starves Raft before the reports queue. So the other runs patched a sleep into `runLocked` in both builds, and kept their leaders.
+Their build with the refusal also had the fix of the `done` count. The parent collapses as it did at full size, and the refusal prevents that: its backlog stays near one request for each caller and path.
+It does not save connections. A refused repetition goes on to all other replicas at once, and the leader had as many descriptors, up to 1,520 against 1,527.
+
+| Attempt to break it | Result |
+|---|---|
+| Starve a CA or cache for good | Every member finished. Only a request in progress causes refusals, and it is tracked after its body is read and before its response is written, so a slow client cannot prolong them. |
+| Drop reports | Read, not run: after any error the cache marks all reports unsent, and repeats them within about 2 s. |
+| Open a gate wrongly | Read, not run: a refusal changes no state and carries no evidence. It delays a cache's reports only while an earlier batch is queued, plus that pause. |
+| One hosted member blocks another | The bound is per identity, and each hosted CA has its member's. |
+
+The bound has a limit that was not run: a client gives up about 33 s after a request whose repetitions are refused, so a leader that needs longer for one request of every caller still answers nobody in time.
+
+**Found and left.** The slow leader's own CAs, about 50 of 184, showed as `stopped_ca` for as long as it was slow. `describePresence` waits for the report server's mutex to list the external routers,
+and so misses the 2 s timeout of the replica that asks. Serving that list without the mutex would remove this cause of the [known issue](../knownissues/README.md).
