@@ -146,21 +146,23 @@ The lightweight routers carry no routes, so there is no audit.
 |---|---|---|---|
 | One core, stopped for 370 ms of every 400, until 110 s. **Both lost the leadership, so this compares nothing.** | Parent | 798 | 84; 108 |
 | | Refusal | 266 | 76; 97 |
+| Stopped for 85 ms of every 100; 177 members. The runs were in turn, and the machine's load rose fourfold in the parent's, **which lost the leadership**. | Parent | 383 | 154 keys left at 109 s, when the run ended |
+| | Refusal | 589 | 59; 82 |
 | 5 ms of sleep under the report server's mutex, until 130 s; seed 1 | Parent | 3,514 | **No active key by 130 s**; 244 keys left at 156 s, when the run ended |
 | | Refusal | 814 | 92; 131 |
 | The same until 150 s; seed 2, with the cores exchanged | Parent | 3,283 | **No active key by 150 s**, when the run ended |
 | | Refusal | 759 | 81; 123 |
 
-Stopping the process starves Raft before the reports queue. So the other runs patched a sleep into `runLocked` in both builds, and kept their leaders.
+Stopping the process cost the leadership in three runs of four. So the other runs patched a sleep into `runLocked` in both builds, and kept their leaders.
 Their build with the refusal also had the fix of the `done` count. The parent collapses as it did at full size, and the refusal prevents that: its backlog stays near one request for each caller and path.
 It does not save connections. A refused repetition goes on to all other replicas at once, and the leader had as many descriptors, up to 1,520 against 1,527.
 
 | Attempt to break it | Result |
 |---|---|
-| Starve a CA or cache for good | Every member finished. Only a request in progress causes refusals, and it is tracked after its body is read and before its response is written, so a slow client cannot prolong them. |
+| Starve a CA or cache for good | Every member finished in all five runs with the refusal. Only a request in progress causes refusals, and it is tracked after its body is read and before its response is written, so a slow client cannot prolong them. |
 | Drop reports | Read, not run: after any error the cache marks all reports unsent, and repeats them within about 2 s. |
 | Open a gate wrongly | Read, not run: a refusal changes no state and carries no evidence. It delays a cache's reports only while an earlier batch is queued, plus that pause. |
-| One hosted member blocks another | The bound is per identity, and each hosted CA has its member's. |
+| One hosted member blocks another | The bound is per identity, and each hosted CA has its member's. With 125 hosted members and 10 ms of sleep, all were done after 33 s. No member flooded the leader in that run. |
 
 The bound has a limit that was not run: a client gives up about 33 s after a request whose repetitions are refused, so a leader that needs longer for one request of every caller still answers nobody in time.
 
