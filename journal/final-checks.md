@@ -103,3 +103,28 @@ A real takeover and a client that disconnects log it too. A command repeats a ro
 4. The new check of joined credentials expected another error text, and that unused credentials outlast a two-minute authority.
 5. A router showed four invalid routes from a restarted peer, all injected under keys that emergencies had revoked. The allowance counted the two retained ones, but not the two sent since. On that record it is now exactly four.
 6. A rename had detached the field `holdouts` from its JSON name, so one check always failed.
+
+# The other checks after v0.3.0
+
+All ran on one shared 32-core machine, with the labs on a tmpfs except in `.ci/run`. The product's code is final at 81d8bdb4.
+
+| Check | Commit | Result |
+|---|---|---|
+| `.ci/run` on a fresh clone and 14 cores | e2cd05b7 | Passed in 28 minutes |
+| `make mutants` | c6e21593 | Passed |
+| `make simulate` | 3dc3530d; bafe62fe and 43680f26 | **One of 100 new seeds failed** (below); 100 further ones passed |
+| `make race` at low priority | 20031f27 | One race, in a test's helper, now fixed. **Timeouts** in three packages. |
+| The same on six cores | 55c8981a | No race. **Seven tests of `internal/repo` failed**, five of them before their replicas had started. That package passed with `-parallel 3` at c6e21593. |
+| The soak: two labs on four cores, seed 61001 | d74b9b84 | No violation in 2,014 rollovers |
+| The soak: eight labs on ten cores, seed 61002 | The same product | **37 violations of P2** in 8,042 rollovers (below) |
+| `bench failures --seed 62001 --duration 2m` on six cores | The same | The audit passed. Medians of 4.1 and 6.1 s, which **miss** 3 s, and a p99 of 121 s |
+| The README's `demo` on a fresh clone and two cores; the Debian package's | 80e1861c | Passed |
+| `make test` on two cores | 80e1861c | **Two flaky tests**, both fixed since: the emergency's three Raft entries, and the simulator's determinism |
+| The same | dfa64600 | **Over 35 minutes**, against a target of 20 |
+
+**The soak's violations** are four unsigned fallbacks of 44 to 652 ms, with their session restarts and one router's downgraded routes. None of those that the audit listed is a lost route.
+At a cycle of 3 s a router waits 150 ms for a new view. Two fallbacks began 165 ms after a forged UPDATE on that session. The others were during partitions that held some of the router's caches.
+Too few cores are the likely cause, but that was not shown, and no script reproduces them.
+
+**The simulator's seed 926681540** failed P4, although the key was revoked after 12 s. By the code, a standby that ends an emergency which only the ledger has writes `emergency_finished`,
+but no `rollover_finished` to its event log, which the audit reads. The saved scenario did not reproduce it, so it has neither a fix nor a script.

@@ -49,3 +49,8 @@ and no function grew by over 0.8% of the whole. Path keys were added to the same
 
 They leave half of a storm's CPU time, a third with small sets and a ninth with 300 customers, and cost nothing in update delay or memory. But a router of v0.3.0 anywhere downstream gets such routes
 unsigned, and a live upgrade must lose no signed route. They can become the default in the first release that need not be upgraded from v0.3.0.
+
+## The cost of unused border features
+
+Unsigned ingest, as the mean of the seeds 63001 to 63003, in seven alternating runs on an idle machine: a median of 0.606 CPU seconds (0.576 to 0.634) at 0259c627, before ASPA,
+the route server, multipath and BMP, and 0.626 (0.588 to 0.686) at 43680f26. That is 3% more, within the earlier commit's range.
