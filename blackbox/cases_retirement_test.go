@@ -2,7 +2,10 @@
 
 package blackbox
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	checkRetiredRouteStays    = "P2 a route under a retired key stays in use, and goes unsigned to a standard peer"
@@ -52,6 +55,22 @@ func newCompromisedKeyCase(name string, reportTheft func(l *caseLab, ski string)
 	}}
 }
 
+// runEmergencyDuringRetirement returns at the revocation of the active key of a, which ends the retirement of its previous key.
+func (l *caseLab) runEmergencyDuringRetirement() {
+	ski := l.listKeys("a", "active")[0]
+	l.requireCommand("rollover start a --emergency")
+	timeout := l.convertCycles(0.6) + deliveryAllowance
+	isRevoked := waitUntil(timeout, func() bool {
+		state := l.findLatestUpdate("d", coveredPrefix).getState()
+		if !slices.Contains(l.listKeys("a", "revoking", "revoked"), ski) {
+			l.recordOutcome("an emergency keeps retired routes until its revocation", state == stateUnsigned, "d has %s as %s", coveredPrefix, state)
+			return false
+		}
+		return slices.Contains(l.listKeys("a", "revoked"), ski)
+	})
+	l.recordOutcome("an emergency revokes within 0.6 cycle", isRevoked, "key %s is not revoked after %s", ski, timeout)
+}
+
 // revokeIsolatedSigner revokes the key of a router that reaches only its BGP peers.
 func (l *caseLab) revokeIsolatedSigner(routerName string) {
 	ski := l.listKeys(routerName, "active")[0]
@@ -78,7 +97,7 @@ var retirementCases = []faultCase{
 		l.expectSigningOfA()
 		l.sleepCycles(0.5)
 	}},
-	newCompromisedKeyCase("emergency_follows_retirement", func(l *caseLab, _ string) { l.requireCommand("rollover start a --emergency") }),
+	newCompromisedKeyCase("emergency_follows_retirement", func(l *caseLab, _ string) { l.runEmergencyDuringRetirement() }),
 	newCompromisedKeyCase("federation_revokes_retired_key", (*caseLab).revokeAsFederation),
 	newCompromisedKeyCase("member_revokes_retired_key", func(l *caseLab, ski string) { l.requireCommand("key revoke %s", ski) }),
 	{name: "neighbours_of_revoked_signer_restart", run: func(l *caseLab) {

@@ -44,11 +44,12 @@ var revocationCases = []faultCase{
 			l.sleepCycles(1)
 		}
 		l.probeReachability("a")
+		l.expectAlarm("not_signing")
 		l.undoFaults()
-		l.expectAlarm("not_signing") // No router returns a record, so the CA does not replace the key by itself.
 		l.waitForListeners("ca:64500")
+		l.expectState("the CA replaces a key that only routers know as revoked", "d", uncoveredPrefix, stateSigned, 2*l.Cycle)
 		l.requireRollover("a", "")
-		l.expectState("a rollover replaces a key that only routers know as revoked", "d", uncoveredPrefix, stateSigned, 2*l.Cycle)
+		l.claimRevocations(ski)
 		l.expectKeyUnused(ski, start)
 	}},
 }

@@ -50,6 +50,9 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [relay](relay.md) | The RTR session of a router without caches runs through its BGP peers | Such a router stays fresh, and needs no fallback |
 | [unsigned-fallback](unsigned-fallback.md) | A router that cannot get a key asks for those routes unsigned | A cut-off router loses none of 950,000 routes |
 | [one-fallback](one-fallback.md) | Only a stale router takes a session unsigned; `retired` is a derived label | Four messages and three reasons fewer |
+| [cache-tunnel](cache-tunnel.md) | The CA carries an extended RTR session for a router with only standard caches | Bugs 73 and 319 are fixed wherever the CA reaches the router and a cache |
+| [starvation](starvation.md) | A fallback needs evidence of a cut-off; senders log backlogs for the audit | Slow caches start no fallback, and late UPDATEs are traced |
+| [key-communities](key-communities.md) | Path keys cross legacy routers in large communities | Bug 42 is fixed behind BIRD and FRR with their default settings |
 | [path-keys](path-keys.md) | A stale router names the keys of the routes that it sends unsigned | Bugs 247, 259 and 404 are fixed without the relay |
 | [retired-keys](retired-keys.md) | Routes under a retired key stay as unsigned ones; revoked signers are asked too | Four reproductions lose no route |
 | [withdrawn-keys](withdrawn-keys.md) | Views remember withdrawn keys for 90 days and carry retired ones | No revoked route returns behind a standard cache |
@@ -66,6 +69,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [expired-sessions](expired-sessions.md) | A pause beyond the hold time ends a session at both ends | The audit of `bench failures` passes without its added rule |
 | [island-gates](island-gates.md) | Gates cover the signer's island; reports carry a watermark | A router elsewhere delays nothing; the model's counterexamples |
 | [federation-emergency](federation-emergency.md) | One ledger entry orders every earlier key replaced; caches stop the routers of stopped CAs through the key's expiry | No step costs members × keys, and no CA keeps state about it |
+| [federation-emergency-speed](federation-emergency-speed.md) | Pings, reads and probe passes slow down while changes keep coming; a summary has every answer of zero | Their cost was constant per second, and starved the re-signs on the slowest host |
 | [gates-and-fallback](gates-and-fallback.md) | Gates wait where the fallback cannot help; count probes for the dry run | `complete` means that no route depends on the key |
 | [control-path-at-scale](control-path-at-scale.md) | Indexed answers, pipelined Raft, and fewer views while many keys roll | 1,700 keys at once on fresh tables: 156 s to 63 s |
 | [control-path-growth](control-path-growth.md) | A packed ledger, a stored mirror, one report stream per follower, and queues under overload | A restarted cache reads a 27th; half the memory with ten years; the leader's targets are missed |
@@ -146,6 +150,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [baseline](baseline.md) | The first complete version is the reference for tuning | Its storm took 148 s on 16 hosts, and v0.1.0's 11 s |
 | [federation-runs](federation-runs.md) | Run 1,700 routers at full size; balance hosts by signed routes | The worst key's emergency: 24.3 s to 13.5 s |
 | [drain-scope](drain-scope.md) | A wave waits only for routers that may have the key | Later failures no longer hold a drain; a session reset no longer ends one |
+| [failed-routers](failed-routers.md) | With `skip_hung_routers`, a scheduled drain skips routers that answer nobody, and leaves their routes retired | A second behind a hung transit router, instead of two minutes |
 | [where-the-time-goes](where-the-time-goes.md) | `bench timeline` splits a rollover at full size by phase, machine and resource | The tables, beside the hardware's limits |
 | [continental](continental.md) | Lightweight members against real replicas on one machine; the full preset on 67 | 9,138 processes converge in 181 s; one large island holds most gates |
 | [figures-v0.1.0](figures-v0.1.0.md), with [its plot](scale-v0.1.0.svg) | Keep that release's published figures | The reference for v0.2.0's targets |

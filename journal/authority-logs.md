@@ -58,6 +58,24 @@ replica shows the old certificate as withdrawn. Serial fsyncs are the added time
 The trace shows six: three entries, each with bbolt's two. The count is read after the withdrawal, so it can include the next entry.
 A log file with one fsync per entry would halve that. It was not built, because a replica must be able to return to v0.3.0 until format 4 starts.
 
+With revocation records, the same lab measured 2.54 s at a delay of 0.4 s against 0.10 s without `strace`, which was reported as 6.1 fsyncs. It is six, and the rest is the tracer's own cost.
+From the request to the CA's `revocation_acknowledged_at`, on a busy machine:
+
+| Delay | Three runs, s | Less six delays, s |
+|---|---|---|
+| 0.2 s | 1.73, 1.33, 1.34 | 0.53, 0.13, 0.14 |
+| 0.4 s | 2.51, 2.53, 2.51 | 0.11, 0.13, 0.11 |
+| 0.6 s | 3.81, 3.74, 4.37 | 0.21, 0.14, 0.77 |
+
+The trace has four at the router (the file and the directory, for the suspected keys and then for the new key) and bbolt's two for the revocation's entry. The request's entry runs beside the router's.
+The revocation record, which Pathseal routers act on, has one fsync beside that entry, so it is the fifth. In the run of 4.37 s the entry was durable after six too, and the CA's event loop then waited for its own event log.
+The run of 1.73 s was the lab's first revocation, which creates `revocations.log`; its two extra delays were not traced to a cause.
+
+An emergency's progress used to be committed after a second. With the drain held for 3 and 14 s, that made three and five entries up to the revocation: the next standby is published at 10 s, and its acknowledgement is progress too.
+Progress now waits for the next publication, and the same runs take two and three, also with `--all-keys` at 14 s (one run each). A successor learns of the switch from the router.
+The first version also deferred the record for which an operator's request waited, so a command got no answer until the revocation; a request now awaits the record of its own batch, and makes it due.
+The second's delay stays while the member has another rollover or an order, and for an external router. `TestEmergencyCommitsNoProgressDuringItsDrain` checks it.
+
 ## What the next release can delete
 
 The repository needs no separate adapter for a member on v0.3.0: its publications and ledger entries pass the same observer and rules as a commit's, and revocation

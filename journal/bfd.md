@@ -71,3 +71,9 @@ A BFD process that outlived its session by more has shown that it does not share
 packets, so load in the router does not delay them. BFD therefore tests the path and the host; the
 hold timer detects a router process that hangs. When that process resumes, it drops the routes of each
 session whose hold time it has missed.
+
+## The worker's priority
+
+A quarter of the `continental` preset with BFD ran 125 routers on each host of 8 cores, at the lab's niceness of 15, which the workers inherited. Sessions without a fault
+ended 72 times, four of them after convergence, and the audit failed. One router usually lost several sessions at once, so its worker was starved, not a path.
+The worker now takes a niceness of -5 where it may. The package grants no `CAP_SYS_NICE`, because a router with a host of its own has no such competition.

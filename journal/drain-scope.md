@@ -41,7 +41,13 @@ The first version did not wait for the re-signs at all on a relay session, since
 | End retention early for routes under the key | It drops valid routes, and a single-homed customer has no other. |
 | Let a router keep the revoked key in its view while it retains routes | That is `retired` without the label. |
 
-None of the first four was built. The bound is not strictly the hold time plus the restart time: a router that fails while it is awaited adds its own hold time, since it may resume and send the key.
+Scheduled drains [can skip a router that answers nobody](failed-routers.md). None of the first four was built for emergencies. The bound is not strictly the hold time plus the restart time: a router that fails while it is awaited adds its own hold time, since it may resume and send the key.
+
+## An election widens a drain
+
+At full size, 15 of 22 emergencies under standing failures ended only with the failures, at 271 s. Two that stalled were held by routers that had failed 50 to 90 s after answering, so every router was
+awaited again. The leader had crashed at 168 s, when all of those were still failed. A new leader has no sets, and needs two waves to derive them. At that age waves were over a minute apart, and each router that failed meanwhile added its hold time.
+The intervals now start again at 2 s when the leader awaits every router again. The routers that are hung at the election still hold the drain. The gain is not measured.
 
 ## A session reset ended a drain
 

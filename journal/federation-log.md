@@ -28,19 +28,35 @@ so a kill in between revoked only TLS. The files of earlier releases are read as
 | The decision's time in the serial number | Failed eight tests. A queued command cannot know that time, so its response differed from the published certificate. |
 | Operators among the federation's nodes | Failed `TestRetiredTLSRootDoesNotReturnWithALaterIssue`: credentials from a leaked root blocked the retirement of that root. |
 
-So one comparison of times remains, for a request that waited while another host decided about the same member. It uses the repository's clock,
-and never a time after the present. A standby therefore commits nothing before it has read that clock: with a constant error of 30 minutes,
-2 of 6 starts had revoked a later enrolment. The files of earlier releases are not shifted, because a standby holds copies that other hosts wrote.
+The first design therefore ordered a queued request by its time on the repository's clock, for each part of a member. A correction of the host's
+clock while the request waited shifted it, and it could undo another host's decision (`corrected-clock-reorders-queued-request`).
 
-Each part of a member has its own time, and the fold compares it, so a replay after a fork follows the same rule. The first model let an enrolment
-reset both lists and never replaced a TLS authority alone; it missed that a queued request undid later changes of all three.
+Now no clock orders a request. It names the decisions about the member that its host knew: the IDs of requests, the serial numbers of the
+certificates, and a revocation. If the member has any other, a certification has no effect, and a revocation ends only the enrolment that it names.
+
+- The first rejection above was wrong, because it confused the request with its command. A command that still runs reads the log once it can, and
+  repeats its revocation for the enrolment that it finds. A command that has failed says to repeat it, and owes nothing more.
+- The second failed because it applied a request in part. A superseded certification now has no effect at all, and neither has its successor.
+- A subset, and not the equality of a revision: before the logs start, a restarted trust anchor seeds a state without IDs, and must still apply an
+  acknowledged request that it had not published. The serial numbers keep it from applying one that it had.
+- A serial number that a request has set counts by that request's ID alone. The trust anchor shifts the validity of a host whose clock is ahead, which changes
+  the serial number, so that host's next request was superseded by its own predecessor. The property test had lost that case by using the true time for validities.
+- A command whose first read of the log failed confirms a revocation only after a successful read. It used to accept the published state, which lacks an enrolment
+  that is committed while no trust anchor runs, and exited 0 with that enrolment intact (`TestRevocationIsNotConfirmedBeforeItHasReadTheLog`).
+- The cost: a failed `certify` that changed the ASNs is dropped if another host changes only the prefixes, or the member renews itself.
+
+The times in the state are now those of the commits, and increase for each member. The fold compares them in a replay after a fork. Only the files of
+v0.3.0 are still ordered by their own times, because they have nothing else. The time of a revocation's command is where it starts in the ledger.
 
 ## Without the repository
 
 `certify` first queued whenever the log did not answer, and succeeded with a warning. An outdated directory then issued a response for revoked keys (the
 rest of bug 50), or replaced an enrolment without `--replace`. Failing after the request is queued would leave the second, so the command now reads the log
-before it checks or queues anything. Only a directory that names no replica still queues: it has the same bytes as at the founding, when every guide's
-offline set-up needs that.
+before it checks or queues anything.
+
+A directory that names no replica fails too, if it has issued a replica's credentials. Otherwise it may be that of a federation without a repository,
+and a copy from that time has the same bytes, so no program can tell them apart. There the command queues, and its result says that the member is not
+certified yet. Failing instead would end every set-up that issues members' credentials before the repository exists, such as a lone router's.
 
 ## Before the logs start
 
@@ -86,21 +102,11 @@ A member has one TLS authority, so certifying a new one revokes the earlier one.
 `certify` and `renew` write a response only for a committed change. If they cannot read the log within 25 seconds, they fail and change nothing.
 A request is **queued** in three cases:
 
-- The directory names no replica, as before a repository exists. The command says so and succeeds, so use no such copy of a running federation's directory.
+- The directory has neither named a replica nor issued one's credentials. The command says that the request is only queued.
 - Its commit is not confirmed within 25 seconds. The command fails; repeat it for the response.
 - `revoke` cannot reach the log. It fails unless that ends within `--wait`.
 
-The next command or running trust anchor on that directory commits it, a standby too. Other hosts may have decided otherwise meanwhile:
-
-| Queued request | Effect |
-|---|---|
-| A change of prefixes, ASNs or the TLS authority | Each is set, unless a later command has set it. The request's TLS authority is then revoked. |
-| A renewal | The current key and resources get its expiry. |
-| A new enrolment | It replaces the current one, but not a list that was set later. If the member was enrolled or revoked later, only the request's TLS authority is revoked. |
-| A revocation | It revokes the enrolment that the directory knew, and the current one unless that is later. |
-
-"Later" uses the repository's clock, so a constant error of a host's clock has no effect. A correction of that clock while a request is queued
-shifts the request by as much. Remove its file first, and repeat the command.
+The next command or running trust anchor on that directory commits it, a standby too, unless it is superseded.
 
 The commands use the `members_directory` of `DIR/ca.toml`, or else `DIR/members`; `config check` and `ca run` refuse any other.
 If an error in that file hides the setting, `revoke` warns and uses `DIR/members`, and the other commands fail.

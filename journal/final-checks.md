@@ -127,4 +127,44 @@ At a cycle of 3 s a router waits 150 ms for a new view. Two fallbacks began 165 
 Too few cores are the likely cause, but that was not shown, and no script reproduces them.
 
 **The simulator's seed 926681540** failed P4, although the key was revoked after 12 s. By the code, a standby that ends an emergency which only the ledger has writes `emergency_finished`,
-but no `rollover_finished` to its event log, which the audit reads. The saved scenario did not reproduce it, so it has neither a fix nor a script.
+but no `rollover_finished` to its event log, which the audit reads. The saved scenario did not reproduce it; a unit test later did, and it is [fixed](bugs/successor-skips-purge-of-recorded-emergency.md).
+
+# The independent check after key communities and `skip_hung_routers`
+
+A model that had written none of the product ran the black box, and tested the default drain gate on real processes. All labs were on a tmpfs.
+
+| Commit | Run | Result |
+|---|---|---|
+| cce39431 | The packed cases; seeds 1420353873 and 2434217116 | 105 of 107 passed. See the first two replaced checks. |
+| ea9f447c | Rounds (4143064570) and BGPsec cases (3850466553), on shared cores; stopped early | 13 cases passed and **three failed**, and the rounds' checker panicked on a router without a key. Labs in separate namespaces stalled in the same seconds; the cause was not shown. |
+| 36c8d769 | All 214 cases; seeds 1424150545, 4215812754 and 348210528 | **Passed** |
+| 36c8d769 | Rounds; seed 1525047451 | **All four failed** "a re-sign sends no unsigned UPDATE", and no other check. See the third replaced check. |
+| 36c8d769 | Rounds with that replacement; seed 964224949 | Two passed, and **two failed** that check alone; see below. |
+
+**Open: duplicate UPDATEs.** The packed and the mixed round had 8,932 and 6,832 unsigned UPDATEs that the new check rejects. Of the former, 3,780 came when views became fresh after a loss of quorum,
+and repeated a route whose key communities had just gone. The others were not examined. No route was lost, downgraded or moved. The likely cause of the repetition is that a router announces its table again at its own
+change, after an upstream router's change has removed the communities. The check was not relaxed, so a round can fail in this way.
+
+## Replaced checks
+
+None has had a review by a non-author.
+
+1. `emergency_follows_retirement` expected an emergency's request to end a retirement, which its revocation now does, up to 0.6 cycle later. The case counts the same bound from the revocation,
+   and also checks that deadline and that the routes stay until then.
+2. `revocation_remains_only_at_restarted_routers` started a rollover that raced the CA's own emergency. It now requires the CA to replace the key without a command.
+3. The rounds accept an unsigned UPDATE that changes a route's key communities. Unless it removes them, a router on its path must show a view of the documented age.
+
+## The default drain gate
+
+A default that skipped only ended sessions was rejected, because it also loses routes. On cce39431 a transit router was killed for 3 s, and the drain ended on the retained routes. A router two hops
+behind it then ran for 1 ms twice a second, and 47,699 of 60,000 routes were withdrawn. With the restarted router starved instead, 26,720 were. Without a rollover none was, and with the final default none either.
+
+| Fault, on a21ee070 or later | Result |
+|---|---|
+| A leaf router, or a transit router with only the relay, is starved for 12 cycles | The drain waited, and no route was lost. A first pair of runs was void, because its script left the router stopped. |
+| Pauses, kills, one-way partitions and BFD failures, each without and with a rollover | In 28 pairs the same observers lost routes, or none did, and no route was retired. |
+| The same without BFD, with a hold time of 4 s | In 12 pairs, partitions of 2.2 s lost routes twice only with the rollover and once only without. TCP's backoff probably reached the hold time; with 9 s that did not recur. |
+| `key revoke` of the new key during a retirement | It ends the retirement at once, which the manual now says. |
+
+**Two replaced checks are undone.** A model review found both weaker. The rounds' new check accepted any UPDATE that removes key communities, and its bound on the view's age was empty at cycles up to 3 s.
+The wait for a signing key applied to every caller, not only after an emergency. With the earlier check, all four rounds fail on the UPDATEs of key communities, as in their first run.

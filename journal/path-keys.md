@@ -61,7 +61,7 @@ One with a fresh view removes them, and checks them itself:
 - The route is `invalid` while one of those keys is revoked or missing from the view. `route show` gives the keys.
 - It holds a drain of such a key like a signed route, and stays in use while the key is retired.
 
-A route loses its path keys at a legacy router, and at another vendor's.
+A route loses its path keys at a legacy router, and at another vendor's. [Key communities](key-communities.md) later replaced them there.
 
 **Missing keys.** Each router names the latest 1,024 revoked keys to its peers, and expired retired ones up to 2,048 in all. Under a fresh view it adds
 the keys of the peer's own network that expire within 30 minutes, or that an order stops. A router whose own key is named

@@ -40,6 +40,12 @@ and a revocation while the whole table is being re-signed. The figure is each ro
 The first version missed the target of a second. Neighbours that lose their caches together still announce direct paths, and a stream along one waited for the
 client's timeout. Now a relay closes the streams that a cache has not answered as soon as that cache is overdue.
 
+The [limits for a federation-wide emergency](federation-emergency-speed.md) made the router miss that target again. Five silent outages in a row, after up to twelve rollovers each,
+on real processes with 500 prefixes, gave these largest delays: 5.5 s with both the limits on pings and the longer timeout after a slow answer, 4.1 s with only that timeout, 1.4 s with only the limits, and 0.6 s with neither.
+A healed outage ends with a slow answer. Now a peer's list of missing keys that names a key of the view, or a peer's dial, causes a ping outside the limits and with the shortest timeout:
+four in a row, then one a minute. Without the dial the delay was 1.3 s, and with it 0.6 s, both on virtual time. On real processes the first four outages then took up to 0.62 s, and the fifth within 70 s, with those pings used up, 4.9 s.
+Their cost in a federation-wide emergency was not measured.
+
 ## The first run of `bench failures`
 
 Seed 11, 240 routers, packed, default timers, on the same eight busy cores. One run.
@@ -62,6 +68,7 @@ A full transfer moves at most 256 KiB per round trip, so a million ROA payloads 
 
 A cache is *overdue* once it has failed, or has owed an answer, for 250 ms and three round trips. A router queries its caches every minute,
 and at once when a peer announces a position or probes that it has not received, or a route has an unknown key.
+Under sustained load it [queries less often and waits longer](federation-emergency-speed.md#changes-and-their-own-gains).
 
 The router opens a relayed session to each overdue cache while no direct session keeps its view current. A direct session does not if it is overdue or has no
 data, if its data is 12.5 minutes old, or if it is behind the view, or 13 s behind a peer. The router closes its relayed sessions when a direct one has caught up.
@@ -88,8 +95,9 @@ and each needs a router that has no Pathseal cache, directly or through a peer. 
 | Issue | Unavoidable | Avoidable, and why it is not built |
 |---|---|---|
 | [42](bugs/cut-off-peer-supplies-revoked-route-unsigned.md) | The legacy hop removes every attribute that it does not need. The reachable router then gets the same UPDATEs with and without the revocation. | The hop passes on a transitive attribute, or large communities, which need no type code. The cut-off router could name its routes' keys there. Every cache outage would then announce its signed table again, out of the federation too. Always naming them would do that in each rollover. Communities also take part in other networks' policies. |
-| [72](bugs/skipped-router-drops-routes-on-return.md) | The router returns two cycles or more after the revocation: P4 forbids using the routes, and P2 dropping them. | It returns after 1.5 to 2 cycles, and its peer re-signs before the second cycle ends. A longer retirement would save those routes, but takes the time in which their withdrawal must reach every other router. |
+| [72](bugs/skipped-router-drops-routes-on-return.md) | The router returns two cycles or more after the revocation, or 1.55 cycles with a legacy router downstream: P4 forbids using the routes, and P2 dropping them. | It returns after 1.5 to 2 cycles, its peer re-signs before the second cycle ends, and no legacy router is downstream. That needs a second period with its own rank and export rule. |
 | [73](bugs/standard-cache-router-loses-late-resigns.md) | The router is another vendor's, or its CA cannot reach it. Nothing then tells the federation whether the re-signs have arrived. | It is a Pathseal router that its CA reaches, which could carry its probes and reports. That is a second reporting path, with its own islands' assignments, for what one `[[cache]]` table gives. |
 | [319](bugs/reannounced-key-stays-withdrawn.md) | Standard caches are the router's only source of keys. A returning key and a rolled-back cache send the same PDUs. | The same router as for 73: its CA could confirm the key. That makes the CA a second kind of cache. |
 
-So these four do not have a proof for every case. None of the avoidable parts has a fix that is both small and safe.
+So these four do not have a proof for every case. None of the avoidable parts seemed to have a fix that is both small and safe.
+Those of 73 and 319 were later fixed by the [cache tunnel](cache-tunnel.md), and that of 42 by [key communities](key-communities.md).

@@ -23,7 +23,11 @@ These were compared by reasoning; only the last was built.
   is never replaced, and the refusal raises an alarm. That detects a copy, and does not stop it: it can win at any reconnection.
 - **A copy that wins leaves evidence.** The refusal's alarm ended a minute after the copy had left, and a copy that connected while the router was cut off raised none.
   A router now states a random process identifier and its uptime. If another process with the same key has answered the CA since this one started, both existed at once,
-  and the alarm stays until the key is replaced or the CA restarts. Comparing source addresses would raise it behind every NAT pool. A stopped router still leaves no evidence.
+  and the alarm stays until the key is replaced or the CA restarts. Comparing source addresses would raise it behind every NAT pool. 
+- **A stopped router leaves evidence too.** That had been listed as having no fix. The data directory now has an identifier and an age, and the same rule applies to it.
+  A reinstalled router's directory is younger than its predecessor's last answer, and a restored one keeps its identifier, so neither raises the alarm.
+  A directory that returns after another one has run does raise it, such as a volume that was not mounted at one start. To the CA, that is the history of a copied key.
+  A chain of process identifiers would also catch a copy of the whole directory, but would raise a critical alarm after every restore. Such a copy has the signing key anyway.
 
 ## Numbers
 
@@ -49,7 +53,7 @@ The takeover is 10 to 180 ms slower, probably for the redial. An earlier series 
 
 Reports and key confirmations over this connection would serve routers that have only standard caches. Each CA would become a report forwarder with a
 long-poll for probes, which a process with 2,500 CAs cannot afford, and such a router has no attested position to report. A router that can dial its CA
-can also name the federation's caches, and a joined one does.
+can also name the federation's caches, and a joined one does. The [cache tunnel](cache-tunnel.md) later gave such routers reports without a forwarder.
 
 ## Rules in detail
 

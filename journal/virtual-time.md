@@ -98,11 +98,11 @@ It reads no disk, so a holder that fails to store or push is a finding.
 
 | Invariant | Check, four times a cycle |
 |---|---|
-| No start, takeover or restore undoes a decision | The active CA shows the last write of each freeze, quarantine, ROA, additional ASN, CA key and membership |
+| No start, takeover or restore undoes a decision | The active CA shows the last write of each freeze, quarantine, ROA, ASPA, router's enrolment, TLS revocation, additional ASN, CA key and membership |
 | A node that has seen a revocation never accepts the key | A router holds no key whose record one of its caches has passed on, until its own disk is replaced |
 | A recovery loses only what no holder has | A write on any holder's disk returns to the repository's set, and is then checked as above |
 
-It leaves out the enrolment of routers, ASPAs, `freeze` in a file, TLS revocations and hosted CAs. It accepts either value after a failed command, and
+Every fourth seed has hosted CAs. It leaves out `freeze`, routers and ASPAs in a file, which the tests in `internal/authority/memberlog` cover. It accepts either value after a failed command, and
 if two recoveries have each lost a change of one subject. Caches are judged only through their routers.
 
 137 seeds ran on the unmodified build and 285 on mutants. They found one bug,
@@ -148,7 +148,8 @@ Three tests that pass on real processes saw routers without routes on virtual ti
 was a reboot, after which peers rightly drop the retained routes. With one boot ID both passed three seeds. In the third, `TestChainOfCutOffRoutersKeepsRoutesAndRejectsForgeries`,
 a router once had only invalid routes under a fresh view. That was not traced, and 35 seeds on a later commit passed. All three stay on real processes.
 
-The tests with a mock standard peer get no routes on virtual time, even if the mock dials through `host`; the cause is not known.
+The tests with a mock standard peer got no routes, because a virtual connection came from the listener's address, and not from 127.0.0.1 as on Linux.
+[Most other tests](test-time.md) have since moved too.
 
 ## What failed
 

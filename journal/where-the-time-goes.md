@@ -167,4 +167,109 @@ It does not save connections. A refused repetition goes on to all other replicas
 The bound has a limit that was not run: a client gives up about 33 s after a request whose repetitions are refused, so a leader that needs longer for one request of every caller still answers nobody in time.
 
 **Found and left.** The slow leader's own CAs, about 50 of 184, showed as `stopped_ca` for as long as it was slow. `describePresence` waits for the report server's mutex to list the external routers,
-and so misses the 2 s timeout of the replica that asks. Serving that list without the mutex would remove this cause of the [known issue](../knownissues/README.md).
+and so misses the 2 s timeout of the replica that asks. Such CAs [now count as unknown](bugs/paused-replica-hides-running-ca.md).
+
+## The question for the third run
+
+No full-size run has an audit verdict for an outage, and none ran with BFD, aged tables or all keys rolling. One machine has no sites to cut off and no power to lose.
+**With the drain and the federation-wide emergency changed, which scale targets does the full preset meet with a passing audit, and what limits the others?**
+A quarter of the preset on 17 hosts comes first. It asks only whether the lab, BFD and the audit survive a cut-off site and a power loss.
+
+## The audit's memory and time
+
+The changes were only part of the 27 GB. The coordinator also encoded the CAs' events, about 55 MB after one federation-wide emergency, once for each of 67 hosts at the same time.
+It now sends all hosts the same compressed bytes. It keeps the changes in a temporary file, at about 7 bytes each, and traces eight prefix classes at a time on each core.
+Tracing on the hosts would need an exchange between all pairs, and was not built: it is about a second of a quarter-size audit.
+
+Two smaller changes save time. The periods in which faults cut routers off took 9 CPU seconds for each 1,000 faults, on one core and four times in a row; they now use all cores.
+Prefix lookups, 15% of a profile, have keys of 8 bytes instead of 32. Neither was timed by itself. On a lab of 120 routers with 47 faults, the old and the new audit gave the same counts and loss times.
+
+## A quarter of the preset
+
+It had 1,500 routers and 375,000 prefixes on twelve hosts of 8 cores, and the federation on five of 4, which lost over half of their time to the hypervisor. Each row is one run. All took 93 core-hours.
+
+| Job | Commit | Seconds until the revocation | Audit |
+|---|---|---|---|
+| Federation-wide | 0e2e6ea7 | Median key 110, last 157 | Passed, in 27 s and 0.27 GB |
+| The same | 747fa6de | 34, 42. The routers' hosts lost 9% to the hypervisor instead of 19%. | Passed with the fourth row |
+| The same, with a site cut off and two hosts without power from 15 to 245 s | 0e2e6ea7 | Median member 199, last 412 | **Failed** with 261,418 violations of P2, in 59 s and 0.33 GB. In the one that was traced, an UPDATE had been queued for 82 s against a settle time of 76 s. Routers have logged such backlogs since 7d7e5bf6. |
+| The same | 747fa6de | 207, 334 | Passed. No backlog exceeded the settle time. It skipped the tables of a restarted host, whose `lab up` had not yet returned. |
+| Standing failures with BFD: median and p99 | 7d7e5bf6 | Scheduled 12.3, 44; emergency 8.1, 18.6 | **Failed:** [BFD ended healthy sessions](bfd.md#the-workers-priority). |
+| The same | b07f6103 | Scheduled 2.4, 10.7; emergency 2.2, 5.0 | Passed |
+| An emergency on a minor key: alone; while 899 keys roll | b07f6103 | 0.38; 2.3 | Passed |
+
+Ageing took 197 s, and a signing router then had 86 MB of RSS against 62 MB after the first start.
+
+The second audit with BFD counted 3.3 million lost prefixes under `emergency`, although every emergency's drain was complete and no signing router's log has a rejected or pending route.
+Presumably the label is wrong: a fault's change from a signed to an unsigned route gets it if a new emergency key of a network on the path arrived within the settle time.
+
+## The third table
+
+One run at fc1710d3, on other virtual machines. Each federation cache now has a host of its own, so there are 69. The limits are the same, and the single emergencies are the median of three.
+One audit covered this table and the first two rows of the next, and passed without a warning.
+
+| Job and phase | Routers | 50% | 90% | Last | Shares | What the hosts do, or wait for | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| **Worst key.** Revoked after **3.25** (2.51 to 3.36), against 3.56 | | | | | 20 / 2 / 0 / 13 / 65 | | |
+| Switch | 1 | | | 0.01 | | | |
+| Re-sign | 2,881 | 0.60 | 1.18 | 2.23 | 30 / 2 / 0 / 16 / 52 | The previous hop | Waiting for others: 57% idle. In the other two runs its host lost 60% and 39%. |
+| First probe round ends; drain gate | 1 | | | 2.36; 3.04 | 16 / 3 / 0 / 14 / 68 | The second round | The busiest federation host lost 23%. |
+| Revoke | 1 | | | 3.25 | 45 / 4 / 0 / 17 / 33 | The commit | |
+| Purge | 3,600 | 3.21 | 3.54 | 4.67 | 54 / 9 / 1 / 15 / 21 | New views | A slower machine: 64% stolen |
+| **Minor key.** Revoked after **1.22** (1.14 to 1.48), against 1.49 | | | | | 19 / 3 / 0 / 15 / 63 | | |
+| Re-sign | 2,881 | 0.15 | 0.24 | 0.47 | 17 / 1 / 0 / 17 / 64 | The previous hop | Waiting for others: 77% idle |
+| First probe round ends; drain gate | 1 | | | 0.71; 1.11 | 11 / 3 / 0 / 18 / 68 | The leader and the federation's caches | Their busiest host lost 40%. |
+| Revoke | 1 | | | 1.22 | 20 / 4 / 0 / 14 / 62 | The commit | |
+| Purge | 3,600 | 1.40 | 1.71 | 2.63 | 59 / 7 / 0 / 15 / 19 | New views | The same slower machine: 52% stolen |
+| **Federation-wide**, no faults. Last key revoked after **174**, against 222 | | | | | 41 / 5 / 0 / 16 / 38 | Routers 26,500 CPU s (42,000 before), caches 8,000 (9,300) | |
+| Publish | 3,600 | 6.3 | 13.2 | 15.5 | 56 / 7 / 0 / 14 / 24 | The replicas; the busiest was 15% idle. | That machine: 40% stolen |
+| Keys at the caches and routers | 3,600 | 17.0 | 20.1 | 30.5 | 60 / 7 / 0 / 13 / 20 | Validation | That machine: 34% stolen, 2% idle |
+| Stage gate; switch | 3,600 | 34.9 | 40.3 | 49.5 | 53 / 7 / 0 / 16 / 24 | The reports | Waiting for others |
+| Re-sign | 3,170 | 62 | 75 | **133** | 41 / 4 / 0 / 16 / 39 | The previous hop | Another slower machine: 52% stolen, 4% idle |
+| Drain gate; revoke | 3,600 | 103 | 153 | 174 | 33 / 4 / 0 / 18 / 45 | That machine's re-signs, and then 41 s of probe rounds | Waiting for others |
+| Purge | 3,600 | 175 | 175 | 177 | 42 / 5 / 0 / 15 / 38 | | Waiting for others |
+
+The single emergencies' gains are within the spread between runs. **A minor job now costs the leader more:** 4.3 to 5.7 CPU s against 3.3 to 3.7. A federation cache pays 1.2 to 1.7 against 1.6 to 2.3.
+No profile was taken in this run.
+
+## The third run under faults
+
+| Job | Commit | Seconds until the revocation | Before | Audit |
+|---|---|---|---|---|
+| Standing failures. Scheduled drains skipped failed routers, as they now do only with `skip_hung_routers`. | fc1710d3 | 78 scheduled: median 14.7, p99 99.5. **22 emergencies: 229, 270.** | 156, 210; **152, 210** | Passed |
+| Federation-wide under standing failures, which end at 220 s | fc1710d3 | Median answering member 293, last 319 | 410, 475 | Passed |
+| Federation-wide, with a site of 16 hosts cut off and two hosts without power from 20 to 250 s | fc1710d3 | Median member 476, last 545. The last outside the outage took 505. | Stalled | **Failed** |
+
+**The emergencies became slower.** Of 22, 15 ended at 271 to 273 s, when the failures did; 18 had ended by 211 s before. The leader failed twice in this run, and an election drops the sets of routers that a drain still awaits.
+
+**The outage stalled nothing,** which is the first full-size evidence for 698c0bdf. But only 14% of the members finished before it ended. The sampled gates waited for the site's routers until about 210 s,
+and then for over 100 others, among them silent ones. After the return, the hosts needed five minutes for 55 billion route changes. One session's backlog was 300 s, and four routers of the core held the last keys.
+
+**Its audit found a real loss:** 208 violations of P2 in 92 billion transitions, 0.47 router-prefix-seconds in all. They are 105 prefixes at one router and 103 at another, all withdrawn by the same peer, and one was traced.
+All are in a network of six signing routers in the cut-off site:
+
+| ms | Event |
+|---|---|
+| 0 | The route of exit A becomes unsigned, because the cut-off routers lack a new key. |
+| 7 | B selects its own shorter unsigned route, and advertises it to A. |
+| 12 | B selects C's valid route instead, before it has sent anything to D. |
+| 22 | A selects B's unsigned route and withdraws its own. `findExternalRoute` kept a best external route only beside a valid one, which is [fixed](bugs/full-mesh-loses-routes-in-downgrade.md). |
+| 28 | D gets that withdrawal and has no route. |
+| 32 | D gets C's route. |
+
+83d13f0a keeps the best external route in that case too. It has not run at this size.
+
+**The first audit of this run was killed at 28 GB.** The best external routes' updates had just been added to each router's summary, one entry for each prefix of the lab's start. No change could match them, and 86888a39 drops them.
+The lab's supervisors still sent them, so both audits of that lab ran with an uncommitted filter of the same effect in the coordinator, which peaked at 18 and 7 GB. They took 189 s for 31 billion transitions and 304 s for 92 billion, against 276 s for 18 billion before.
+
+## BFD at full size
+
+A new lab at 4f9ec7f8 ran the same failures with BFD. The times are from the CAs' event logs: 78 scheduled rollovers took a median of 85 s and at most 412 s, and 22 emergencies 75 and 300 s.
+
+BFD ended sessions without a fault 58 times during the job, although its workers had the higher priority. Three quarters of the ends of all such sessions were on two hosts, of which one also had disk writes of over 5 s.
+The audit's table dumps ended 24 more, so it kept reading the tables again, and was stopped without a verdict. Its coordinator, without a filter, had then peaked at 2.2 GB.
+
+**Not explained:** seven emergencies reached their timeout of 300 s while their drains counted one to three routes. No signing router's log shows a route that a key's removal then made unusable.
+The scheduled rollovers' slowest third also ended late, up to three minutes after the failures. The leader had changed 15 s into the job, and this build lacked 8d3e2804.
+
+Not run at full size, for lack of time and budget: standing failures with the default drain or with 8d3e2804, aged tables, and an emergency while all keys roll. All clusters took 708 core-hours.

@@ -6,6 +6,7 @@ package knownissues
 import (
 	"bytes"
 	"context"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"pathseal.example/pathseal/internal/base/testutil"
 )
@@ -28,6 +30,8 @@ const (
 const (
 	scriptDirectory = "scripts"
 	scriptTimeout   = 10 * time.Minute
+	// slowestScript starts first, because it takes six minutes.
+	slowestScript = "stage-gate-overridden-without-reporting-peer"
 	// maxTriggerCount is how often a script must show the correct behaviour before its bug counts as fixed.
 	maxTriggerCount = 3
 )
@@ -76,19 +80,29 @@ func TestReadmeLinksExist(t *testing.T) {
 	require.Subset(t, listScripts(), listOpenIssues())
 }
 
+// TestScript does not use t.Parallel, which starts tests in any order.
 func TestScript(t *testing.T) {
 	openIssues := listOpenIssues()
-	for _, name := range listScripts() {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if slices.Contains(openIssues, name) {
-				requireExpectedFailure(t, name)
-				return
-			}
-			exitCode, output := runScript(t, name)
-			require.Equal(t, exitCodeCorrect, exitCode, "%s", output)
+	var group errgroup.Group
+	group.SetLimit(flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int))
+	names := listScripts()
+	if index := slices.Index(names, slowestScript); index >= 0 {
+		names[0], names[index] = names[index], names[0]
+	}
+	for _, name := range names {
+		group.Go(func() error {
+			t.Run(name, func(t *testing.T) {
+				if slices.Contains(openIssues, name) {
+					requireExpectedFailure(t, name)
+					return
+				}
+				exitCode, output := runScript(t, name)
+				require.Equal(t, exitCodeCorrect, exitCode, "%s", output)
+			})
+			return nil
 		})
 	}
+	_ = group.Wait()
 }
 
 func requireExpectedFailure(t *testing.T, name string) {

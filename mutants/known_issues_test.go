@@ -2,15 +2,16 @@ package mutants
 
 import "pathseal.example/pathseal/simulation/scenario"
 
-// issueMutant puts the fault of a known issue of v0.3.0 back. Seeds of profile must yield a finding of rule, which is that issue's symptom.
+// issueMutant adds a fault, most often a known issue of v0.3.0. Seeds of profile must yield a finding of rule, which is its symptom.
 type issueMutant struct {
 	name    string
 	edits   []edit
 	profile scenario.Profile
-	// detail is a part of the finding's text.
+	// rule ends the finding's rule, and detail is a part of its text.
 	rule, detail string
 	// neededActions saves time: a seed that lacks one is counted as a miss without a run.
-	neededActions []scenario.Action
+	neededActions  []scenario.Action
+	needsHostedCAs bool
 }
 
 // disableArchive makes the federation's caches hold no log and no object, as in v0.3.0.
@@ -27,6 +28,13 @@ func submitAfterRecovery(roas string) []edit {
 			}
 			if err := m.enrolUnknownRouters(ctx);`},
 	}
+}
+
+// submitAtStart makes the start of each member's CA queue the events that the Go statements append.
+func submitAtStart(statements string) []edit {
+	const anchor = "	httpapi.HandleQuery(n.Daemon.Mux, \"POST \"+api.PathConfigApply"
+	return []edit{{"ca/member/hostlog.go", anchor,
+		"var events []authority.Event\n" + statements + "\nif len(events) > 0 { _ = h.enqueueEvents(events...) }\n" + anchor}}
 }
 
 var issueMutants = []issueMutant{
@@ -53,6 +61,7 @@ var issueMutants = []issueMutant{
 				filepath.Join(f.directory, ca.CertificateFileName), membersDirectory)
 			f.repository, f.connectError = nil, fs.ErrNotExist
 			if err := f.waitForRepository(ctx); err != nil {`},
+			{"operator/enrolment/federation_log.go", "return f.checkNoReplicaExists()", "return nil"},
 			{"operator/enrolment/certification.go", "package enrolment\n", "package enrolment\nimport \"io/fs\"\n"}},
 		profile: scenario.ProfileRestores, rule: "revoked_member_certified",
 		neededActions: []scenario.Action{scenario.ActionRevokeMember, scenario.ActionCertify},
@@ -108,5 +117,36 @@ var issueMutants = []issueMutant{
 		edits:   submitAfterRecovery("state.ROAs.AddPayloads(file.ROAs)"),
 		profile: scenario.ProfileRestores, rule: "roa_change_lost",
 		neededActions: []scenario.Action{scenario.ActionToggleROA, scenario.ActionRecover},
+	},
+	{
+		name: "a start decommissions a router that only a command has enrolled",
+		edits: submitAtStart(`for _, router := range h.predictState().Routers {
+			if router.IsRequested { events = append(events, h.author.RemoveRouter(router.Name)) }
+		}`),
+		profile: scenario.ProfileRestores, rule: "enrolment_lost",
+		neededActions: []scenario.Action{scenario.ActionChangeEnrolment},
+	},
+	{
+		name: "a start withdraws an ASPA that only a command has set",
+		edits: submitAtStart(`for _, item := range h.predictState().ASPAs {
+			events = append(events, h.author.ChangeASPA(file.ASPAs.GetRecord(item.Customer)))
+		}`),
+		profile: scenario.ProfileRestores, rule: "aspa_change_lost",
+		neededActions: []scenario.Action{scenario.ActionChangeASPA},
+	},
+	{
+		name: "no holder returns a TLS revocation",
+		edits: []edit{
+			disableArchive, {"ca/tlsrevocation/holder.go", "err != nil || bytes", "true || bytes"},
+			{"ca/tlsrevocation/publisher.go", "trust, err = publishRevocations(ctx, repository, authority)", "_ = authority"},
+		},
+		profile: scenario.ProfileRestores, rule: "tls_revocation_lost",
+		neededActions: []scenario.Action{scenario.ActionRevokeCredentials, scenario.ActionRecover},
+	},
+	{
+		name:    "a standby hosting process returns no member's log",
+		edits:   []edit{disableArchive, {"ca/hosting/standby_logs.go", "isLog && id.ASN == t.asn", "isLog && false"}},
+		profile: scenario.ProfileRestores, rule: "_lost",
+		neededActions: []scenario.Action{scenario.ActionRecover}, needsHostedCAs: true,
 	},
 }

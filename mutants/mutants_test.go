@@ -112,19 +112,19 @@ const federationProperty = "TestNoOutboxTakeoverOrRestoreUndoesADecision"
 var testMutants = []testMutant{
 	{
 		name:      "a queued enrolment undoes a later revocation",
-		edits:     []edit{{"authority/federation/request.go", " && d.decidedAt.After(d.member.RevokedAt)", ""}},
+		edits:     []edit{{"authority/federation/request.go", "request.isSuperseded(d", "d.member.IsCertified() && request.isSuperseded(d"}},
 		directory: "authority/federation", test: federationProperty,
 	},
 	{
 		name: "a queued revocation ends a later enrolment",
 		edits: []edit{{
-			"authority/federation/request.go", "!= d.EnrolmentSKI && d.decidedAt.After(d.member.AdmittedAt)", "!= d.EnrolmentSKI",
+			"authority/federation/request.go", "|| !d.isSuperseded(d.member)", "|| true",
 		}},
 		directory: "authority/federation", test: federationProperty,
 	},
 	{
 		name:      "a queued request is ordered by its host's clock",
-		edits:     []edit{{"authority/federation/request.go", "request.RequestedAt.Add(now.Offset)", "request.RequestedAt"}},
+		edits:     []edit{{"authority/federation/request.go", "case request.IsImported:", "case true:"}},
 		directory: "authority/federation", test: federationProperty,
 	},
 	{

@@ -62,13 +62,13 @@ func TestSimulatorFindsKnownIssues(t *testing.T) {
 				s := scenario.Generate(m.profile, seed)
 				if slices.ContainsFunc(m.neededActions, func(action scenario.Action) bool {
 					return !s.HasStep(func(step scenario.Step) bool { return step.Action == action })
-				}) {
+				}) || m.needsHostedCAs && !slices.Contains(s.LabFlags, "--hosted-cas") {
 					continue
 				}
 				result := runScenario(t, executable, s)
 				t.Logf("%s seed %d: %v", m.profile, seed, result.Findings)
 				if slices.ContainsFunc(result.Findings, func(finding scenario.Finding) bool {
-					return finding.Rule == m.rule && strings.Contains(finding.Detail, m.detail)
+					return strings.HasSuffix(finding.Rule, m.rule) && strings.Contains(finding.Detail, m.detail)
 				}) {
 					require.Empty(t, runScenario(t, unmodified, s).Findings, "findings of the unmodified build")
 					return

@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -55,9 +54,7 @@ func (a secondAnchor) renewMember() { a.certifyMember(a.directory, a.getPath("")
 func (a secondAnchor) takeOver() (certified []model.SKI) {
 	node := *a.FindNode(inventory.TrustAnchorID)
 	a.killNode(&node)
-	listener := testutil.Must(net.Listen("tcp", net.JoinHostPort(node.Host, "0")))
-	node.APIAddress = listener.Addr().String()
-	require.NoError(a.t, listener.Close())
+	node.APIAddress = a.allocateAddress()
 	var settings ca.Config
 	require.NoError(a.t, config.Load(a.ResolvePath(node.ConfigFile), &settings))
 	settings.APIListen = node.APIAddress
@@ -68,9 +65,7 @@ func (a secondAnchor) takeOver() (certified []model.SKI) {
 	settings.MembersDirectory = ca.MembersDirectoryName
 	configPath := filepath.Join(a.directory, "standby.toml")
 	require.NoError(a.t, config.Write(configPath, &settings))
-	process := exec.CommandContext(a.t.Context(), labtest.GetBinary(a.t), "ca", "run", "--config", configPath)
-	require.NoError(a.t, process.Start())
-	a.t.Cleanup(func() { _ = process.Wait() })
+	labtest.StartCommand(a.t, "ca", "run", "--config", configPath)
 
 	var members []api.Member
 	testutil.WaitUntil(a.t, labTimeout, "the second trust anchor has published", func() bool {
@@ -98,6 +93,9 @@ func (m publishingMember) waitForCertification() (certified []model.SKI) {
 }
 
 func TestRevokedMemberStaysRevokedAfterAnAnchorTakeover(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	standby := m.copyAnchor()
 	standby.renewMember()
@@ -107,6 +105,9 @@ func TestRevokedMemberStaysRevokedAfterAnAnchorTakeover(t *testing.T) {
 }
 
 func TestReplacedCAKeyStaysReplacedAfterAnAnchorTakeover(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	standby := m.copyAnchor()
 	standby.renewMember()
@@ -117,6 +118,9 @@ func TestReplacedCAKeyStaysReplacedAfterAnAnchorTakeover(t *testing.T) {
 }
 
 func TestRevocationLeftOnTheStandbyAnchorSparesALaterEnrolment(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	standby := m.copyAnchor()
 	require.Equal(t, 1, labtest.RunCommand(t, "federation", "revoke", standby.directory, "--asn", "64502", "--wait", "1ms").ExitCode)

@@ -33,6 +33,9 @@ func TestAlarmsOfAFullDiskClearOnceItHasSpace(t *testing.T) {
 }
 
 func TestMissingRouterCommandIsNamedAfterARestore(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	commandPath := filepath.Join(t.TempDir(), "switch-edge")
 	configPath := m.ResolvePath(m.node.ConfigFile)

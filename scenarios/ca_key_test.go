@@ -3,9 +3,9 @@ package scenarios
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -87,23 +87,15 @@ func TestCAKeysAreReplacedWhileEachRoleFails(t *testing.T) {
 			t.Run(name+"/"+kind, func(t *testing.T) {
 				t.Parallel()
 				lab := startLab(t, kind == "crashes", "--roas")
-				finished := make(chan error, 1)
-				command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "run", lab.Directory, "--events",
-					writeCAKeyScenario(t, faults))
-				var output []byte
-				go func() {
-					var err error
-					output, err = command.CombinedOutput()
-					finished <- err
-				}()
+				scenarioRun := labtest.StartCommand(t, "lab", "run", lab.Directory, "--events", writeCAKeyScenario(t, faults))
 				rolloverCount := 0
-				for len(finished) == 0 {
+				for !scenarioRun.HasExited() {
 					if tryCAKeyReplacement(t, lab, name) {
 						rolloverCount++
 					}
 				}
-				err := <-finished
-				require.NoError(t, err, "%s", output)
+				result := scenarioRun.Wait()
+				require.Zero(t, result.ExitCode, "%s%s", result.Stderr, result.Stdout)
 				require.Positive(t, rolloverCount)
 				t.Logf("%d rollovers", rolloverCount)
 			})
@@ -154,6 +146,9 @@ func TestOverlappingCAKeyRolloversResumeAfterDiskLossAndTouchNoRoute(t *testing.
 
 // The standby has its own copy of the authority directory, with only the CA's first key.
 func TestStandbyCAContinuesAKeyRollover(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	t.Parallel()
 	lab := initLab(t, true, "--roas", "--standby-cas")
 	original := inventory.GetNetworkDirectory(64500)
@@ -166,7 +161,7 @@ func TestStandbyCAContinuesAKeyRollover(t *testing.T) {
 	first := runCARollover(t, lab, "64500", "--wait")
 	second := runCARollover(t, lab, "64500", "--staging", "1h")
 	waitForCAPhase(t, lab, "64500", api.CAPhaseStage)
-	resume := pauseNode(t, lab, "ca:64500", os.Interrupt)
+	resume := pauseNode(t, lab, "ca:64500", syscall.SIGINT)
 	finished := runCARollover(t, lab, "64500", "--staging", "0s", "--wait")
 	require.Equal(t, [3]any{api.CAPhaseDone, first.NewSKI, second.NewSKI}, [3]any{finished.Phase, finished.OldSKI, finished.NewSKI})
 	labtest.RunJSON(t, nil, "rollover", "start", "r1", "--emergency", "--wait", "--lab", lab.Directory)

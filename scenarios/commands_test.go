@@ -3,13 +3,14 @@ package scenarios
 import (
 	"encoding/json"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/audit"
@@ -28,13 +29,9 @@ func getRouteSummary(t testing.TB, lab *inventory.Inventory, router string) (sum
 }
 
 // pauseNode pauses a node through "lab fault" until resume sends interrupt to that command.
-func pauseNode(t *testing.T, lab *inventory.Inventory, id string, interrupt os.Signal) (resume func()) {
+func pauseNode(t *testing.T, lab *inventory.Inventory, id string, interrupt syscall.Signal) (resume func()) {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "fault", lab.Directory, "pause", "--node",
-		id, "--duration", "100")
-	if err := command.Start(); err != nil {
-		t.Fatal(err)
-	}
+	command := labtest.StartCommand(t, "lab", "fault", lab.Directory, "pause", "--node", id, "--duration", "100")
 	testutil.WaitUntil(t, testTimeout, id+" is paused", func() bool {
 		for _, node := range supervisor.NewClient(lab).GetStatus(t.Context()) {
 			if node.ID == id {
@@ -44,17 +41,18 @@ func pauseNode(t *testing.T, lab *inventory.Inventory, id string, interrupt os.S
 		return false
 	})
 	return func() {
-		if err := command.Process.Signal(interrupt); err != nil {
-			t.Fatal(err)
-		}
-		_ = command.Wait()
+		require.False(t, command.HasExited())
+		command.Stop(interrupt)
 	}
 }
 
 // r5 and the legacy r6 reach AS64500 only through r4 and the key of r2.
 func TestRevocationDuringResignRemovesExactlyTheDependentRoutes(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	t.Parallel()
-	for push, interrupt := range map[bool]os.Signal{true: syscall.SIGINT, false: syscall.SIGTERM} {
+	for push, interrupt := range map[bool]syscall.Signal{true: syscall.SIGINT, false: syscall.SIGTERM} {
 		lab := startLab(t, push, "--hold-time", "90s")
 		dependentCount := lab.FindNetwork(64500).PrefixCount
 		expected := getRouteSummary(t, lab, "r5")

@@ -58,6 +58,9 @@ func (p *slowPeer) Serve(session *bgp.Session) error {
 
 // The drain may last 8 s and stalls after 3 s. The peer, which sends no reports, would need 30 s.
 func TestEmergencyContinuesWhileResignsAreSentToASlowPeer(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	const prefixCount = 30_000
 	lab := initPair(t, prefixCount, "--cycle", "16s", "--hold-time", "3s", "--signature-format", "bgpsec")
 	lab.editConfig("router:b", "[[peer]]",

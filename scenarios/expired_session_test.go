@@ -15,6 +15,9 @@ import (
 
 // The gates do not wait for b once its sessions have expired. It must not use their routes when it resumes, or pass them to c.
 func TestRouterThatResumesAfterItsHoldTimeUsesNoRouteOfAnExpiredSession(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	s := initIslands(t, stubCustomer, "--hold-time", "6s")
 	labtest.UpLab(t, s.Inventory)
 	node := s.FindNode("router:b")
@@ -37,6 +40,9 @@ func TestRouterThatResumesAfterItsHoldTimeUsesNoRouteOfAnExpiredSession(t *testi
 
 // a cannot know when b last received a message, so b may use the session's routes for the whole hold time.
 func TestDrainWaitsForTheHoldTimersOfBothEndsOfAPartition(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	const holdTime = 12 * time.Second
 	s := initIslands(t, nil, "--hold-time", holdTime.String())
 	labtest.UpLab(t, s.Inventory)

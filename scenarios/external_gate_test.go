@@ -10,10 +10,14 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/cache"
+	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
 func TestKeyEnrolledAfterAMissedEmergencyIsStagedUrgently(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	r := startExternalRouter(t)
 	r.reloadCA(ca.RouterConfig{Name: "r4", External: true})
 	var emergency api.Rollover
@@ -28,6 +32,9 @@ func TestKeyEnrolledAfterAMissedEmergencyIsStagedUrgently(t *testing.T) {
 }
 
 func TestExternalRouterWithoutRTRSessionIsAnAlarmAndARisk(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	r := startExternalRouter(t)
 	_, risks := r.runDryRun("r2")
 	assert.Empty(t, risks)
@@ -42,6 +49,9 @@ func TestExternalRouterWithoutRTRSessionIsAnAlarmAndARisk(t *testing.T) {
 }
 
 func TestFixedWaitIsShownWithItsCauseUntilItEnds(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	r := startExternalRouter(t)
 	r.runJSON(nil, "rollover", "start", "r2")
 	var current *api.Rollover
@@ -54,6 +64,9 @@ func TestFixedWaitIsShownWithItsCauseUntilItEnds(t *testing.T) {
 }
 
 func TestSwitchWithoutReadvertisementIsNotReportedAsComplete(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	r := startExternalRouter(t)
 	r.settings.SwitchCommand = r.writeScript("confirm-only", "true")
 	r.reloadCA(r.settings)
@@ -68,6 +81,9 @@ func TestSwitchWithoutReadvertisementIsNotReportedAsComplete(t *testing.T) {
 }
 
 func TestStalledDrainWaitsWithoutAllowFallback(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	r := startExternalRouter(t)
 	expected := getRouteSummary(t, r.Inventory, "r1").Best.Valid
 	r.settings.SwitchCommand = r.writeScript("confirm-only", "true")

@@ -51,6 +51,24 @@ func (r *externalRouter) reloadCA(settings ca.RouterConfig) {
 	require.NoError(r.t, r.Post(r.t.Context(), r.ca, daemon.ReloadPath, nil, nil))
 }
 
+// prepareReloadCommand returns a shell command that reloads the router $PATHSEAL_ROUTER. No real process can reach a
+// node on virtual time, so there the command leaves the reload to a goroutine.
+func (r *externalRouter) prepareReloadCommand() string {
+	if !labtest.IsOnVirtualTime() {
+		return fmt.Sprintf(`%q config reload router "$PATHSEAL_ROUTER" --lab %q`, labtest.GetBinary(r.t), r.Directory)
+	}
+	var group sync.WaitGroup
+	r.t.Cleanup(group.Wait)
+	group.Go(func() {
+		for clock.Sleep(r.t.Context(), 5*time.Millisecond) {
+			if os.Remove(filepath.Join(r.directory, "reload-r4")) == nil {
+				assert.Zero(r.t, r.runCommand("config", "reload", "router", "r4").ExitCode)
+			}
+		}
+	})
+	return `touch "reload-$PATHSEAL_ROUTER"`
+}
+
 // startExternalRouter gives r4 a key file and a standard RTR cache, and enrols its first key by hand.
 func startExternalRouter(t *testing.T, initArguments ...string) *externalRouter {
 	if _, err := exec.LookPath("openssl"); err != nil {
@@ -61,9 +79,8 @@ func startExternalRouter(t *testing.T, initArguments ...string) *externalRouter 
 		Name: "r4", External: true,
 		RequestCommand: r.writeScript("request",
 			"openssl req -new -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout next.pem -subj /CN=r4"),
-		SwitchCommand: r.writeScript("switch",
-			fmt.Sprintf(`cp next.pem key.pem; %q config reload router "$PATHSEAL_ROUTER" --lab %q`, labtest.GetBinary(t), r.Directory)),
-		StopCommand: r.writeScript("stop", `touch "stopped-$PATHSEAL_SKI"`),
+		SwitchCommand: r.writeScript("switch", "cp next.pem key.pem; "+r.prepareReloadCommand()),
+		StopCommand:   r.writeScript("stop", `touch "stopped-$PATHSEAL_SKI"`),
 	}
 	expectedRoutes := getRouteSummary(t, r.Inventory, "r5")
 	requestPath := r.createRequest()
@@ -121,6 +138,9 @@ func (r *externalRouter) watchUnderChurn() (stop func()) {
 }
 
 func TestExternalRouterRollsWithoutLossOrAlarm(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	r := startExternalRouter(t)
 	defer r.watchUnderChurn()()
 	var own api.Rollover
@@ -139,6 +159,9 @@ func TestExternalRouterRollsWithoutLossOrAlarm(t *testing.T) {
 }
 
 func TestEmergencyOnAnExternalRouterReplacesBothKeys(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	r := startExternalRouter(t)
 	before := r.waitForStatus("r4 has a next key", func(status api.RolloverStatus) bool { return !status.StandbySKI.IsZero() })
 	r.runJSON(nil, "rollover", "start", "r4", "--emergency", "--wait")

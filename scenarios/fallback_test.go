@@ -88,6 +88,9 @@ func TestCutOffReflectorsKeepRoutesOfTheirClients(t *testing.T) {
 
 // b gets the new key while c, behind it, and its iBGP peer b2 are still cut off.
 func TestChainOfCutOffRoutersKeepsRoutesAndRejectsForgeries(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	runInBothFormats(t, checkChainOfCutOffRouters)
 }
 
@@ -122,6 +125,9 @@ func checkChainOfCutOffRouters(t *testing.T, formatFlag string) {
 }
 
 func TestRestartedRouterIgnoresViewReadBeforeItsStart(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	star := startStar(t, false)
 	star.watchRoutes("c", "l")
 	caches := star.FindNode("router:b").Caches

@@ -14,8 +14,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -100,7 +102,7 @@ func (f *faultyRelay) connectToRouter(s *starLab, name string) {
 
 // spliceToAddress connects a stream with a TCP server until ctx ends.
 func (f *faultyRelay) spliceToAddress(ctx context.Context, stream *relay.Stream, address string) {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := host.Dial(ctx, new(net.Dialer), address)
 	if err != nil {
 		return
 	}
@@ -121,11 +123,14 @@ func (f *faultyRelay) spliceToAddress(ctx context.Context, stream *relay.Stream,
 
 // The faulty relay is c's peer with the shortest path, and e has no other peer than c. The honest path is through b and a.
 func TestFaultyRelayCostsOnlyTime(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	t.Parallel()
 	for name, formatFlag := range map[string]string{"stalls": "packed", "garbles": "bgpsec", "redirects": "packed", "floods": "bgpsec"} {
 		t.Run(name, func(t *testing.T) {
 			star := startStar(t, true, "--signature-format="+formatFlag)
-			listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+			listener := testutil.Must(host.Listen(t.Context(), "127.0.0.1:0"))
 			defer func() { _ = listener.Close() }()
 			go func() {
 				if _, err := listener.Accept(); err == nil {

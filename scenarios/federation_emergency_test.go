@@ -87,6 +87,9 @@ func (r *externalRouter) switchByHand() {
 // The CA of AS64501 and the router r2 of AS64500 are stopped, r4 of AS64502 is external, and the leader changes.
 // Every prefix keeps a path without r2, so the observers must see no withdrawal at all.
 func TestFederationEmergencyWithdrawsNoRouteOnTheWire(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	const ipv6PrefixCount = 7 // The observers have only IPv4.
 	for _, format := range []string{"bgpsec", "packed"} {
 		t.Run(format, func(t *testing.T) {
@@ -157,6 +160,9 @@ func TestFederationEmergencyWithdrawsNoRouteOnTheWire(t *testing.T) {
 }
 
 func TestOrderIsCarriedOutOnceByACAThatStartsLaterWithAnEmptyDisk(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	l := startMemberLab(t, 3*time.Second)
 	before := l.waitForStandbys()
 	lab := &starLab{l.testLab}
@@ -190,6 +196,9 @@ func TestOrderIsCarriedOutOnceByACAThatStartsLaterWithAnEmptyDisk(t *testing.T) 
 }
 
 func TestEmergencyOfAllOwnRoutersReplacesTheStandbysAndKeepsAQuarantine(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	l := startMemberLab(t, 3*time.Second)
 	l.waitForStandbys()
 	l.runJSON(nil, "rollover", "start", "r2", "--emergency", "--quarantine", "--wait")

@@ -15,6 +15,9 @@ import (
 )
 
 func TestFederationRevokesOneKeyWhileItsMembersCAIsDown(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	before := m.getRouterStatus("r4")
 	keyCount := m.getCacheStatus().KeyCount
@@ -50,6 +53,9 @@ func TestFederationRevokesOneKeyWhileItsMembersCAIsDown(t *testing.T) {
 }
 
 func TestKeyThatTheFederationRevokedIsRefusedAtAnotherMemberAndBlocksNothing(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	owner := startPublishingMember(t)
 	other := newPublishingMember(t, owner.Inventory, 64503)
 	for _, m := range []publishingMember{owner, other} {

@@ -85,6 +85,9 @@ func TestRolloverWaitsForCutOffRouterWhileAnotherRejectsUnsignedRoutes(t *testin
 }
 
 func TestStatusTellsAPausedRouterFromItsCutOffCaches(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	star := startStar(t, false, "--hold-time", "30s")
 	paused := star.FindNode("router:c")
 	require.NoError(t, star.supervisor.PauseNodes(t.Context(), paused))

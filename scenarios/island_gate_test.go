@@ -63,6 +63,9 @@ func (s *starLab) reloadMemberCA(id string, edit func(*ca.Config)) {
 }
 
 func TestRouterOfAnotherIslandDelaysNoRolloverWithDefaultTimers(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	t.Parallel()
 	for name, applyFault := range map[string]func(*starLab){
 		"killed":  func(s *starLab) { s.crashNode("router:y") },
@@ -144,6 +147,9 @@ func TestFirstKeyAndEndOfQuarantineDoNotWaitForAnotherIsland(t *testing.T) {
 }
 
 func TestStoppedRouterOfTheIslandDelaysNoRolloverThatItsPeersRetainNoRouteOf(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	s := initIslands(t, stubCustomer)
 	labtest.UpLab(t, s.Inventory)
 	s.crashNode("router:c")
@@ -210,6 +216,9 @@ func (s *starLab) addObserver(name string, asn uint32, receivesBGPsec bool) *sta
 // The session between b and x merges the two islands. x has its routes over l too, so it loses none with that session.
 // b2 gets its routes from b over two reflectors, and its customer c requires BGPsec.
 func TestObserversSeeNoWithdrawalWhileIslandsSplitAndMergeInEveryPhase(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	t.Parallel()
 	for _, test := range []struct {
 		format          string

@@ -18,6 +18,9 @@ import (
 )
 
 func TestKeyReportCoversEveryMemberWithTheirCAsDownOrWiped(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	t.Parallel()
 	m := labtest.Start(t, "--topology", "../examples/topology", "--cycle", "3s")
 	var rollover api.Rollover

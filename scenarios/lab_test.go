@@ -3,6 +3,7 @@ package scenarios
 import (
 	"crypto/rand"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
@@ -47,6 +49,13 @@ func editSettings[T any](l *testLab, node *inventory.Node, edit func(*T)) {
 	require.NoError(l.t, config.Load(l.ResolvePath(node.ConfigFile), &settings))
 	edit(&settings)
 	require.NoError(l.t, config.Write(l.ResolvePath(node.ConfigFile), &settings))
+}
+
+// allocateAddress returns a free address on the lab's host.
+func (l *testLab) allocateAddress() string {
+	listener := testutil.Must(host.Listen(l.t.Context(), net.JoinHostPort(l.Nodes[0].Host, "0")))
+	require.NoError(l.t, listener.Close())
+	return listener.Addr().String()
 }
 
 func (l *testLab) killNode(node *inventory.Node) {

@@ -1,10 +1,7 @@
 package scenarios
 
 import (
-	"bufio"
-	"os/exec"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -61,6 +58,9 @@ func (l *memberLab) showKey(ski model.SKI) (detail fleet.KeyDetail) {
 }
 
 func TestKeyIsRevokedWithoutItsCAWhileTheReplicasWaitForAColdStart(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	lab := startMemberLab(t, 3*time.Second)
 	before := lab.waitForStandby()
 	keyCount := slices.Max(lab.countViewKeys())
@@ -88,28 +88,57 @@ func TestKeyIsRevokedWithoutItsCAWhileTheReplicasWaitForAColdStart(t *testing.T)
 }
 
 func TestEmergencyOnAStagedStandbyRevokesWhileTheReplicasWaitForAColdStart(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	lab := startMemberLab(t, 3*time.Second)
 	before := lab.waitForStandby()
 	keyCount := slices.Max(lab.countViewKeys())
 	routes := getRouteSummary(t, lab.Inventory, "r5").Best
 	dead := lab.blockColdStart()
 
-	command := exec.CommandContext(t.Context(), labtest.GetBinary(t),
-		"rollover", "start", "r4", "--emergency", "--wait", "--lab", lab.Directory)
-	output := bufio.NewScanner(testutil.Must(command.StderrPipe()))
-	require.NoError(t, command.Start())
-	for !strings.Contains(output.Text(), "revoked key "+before.ActiveSKI.String()) {
-		require.True(t, output.Scan(), "the command has ended without a revocation")
-	}
+	command := labtest.StartCommand(t, "rollover", "start", "r4", "--emergency", "--wait", "--lab", lab.Directory)
+	revocationLine := "revoked key " + before.ActiveSKI.String()
+	require.Contains(t, command.WaitForStderr(revocationLine), revocationLine)
 	lab.waitForViewKeyCount(keyCount - 1)
 	require.Equal(t, before.StandbySKI, lab.fetchSigningStatus().SigningSKI)
 	best := getRouteSummary(t, lab.Inventory, "r5").Best
 	require.Equal(t, routes.Valid, best.Valid+best.Stale, "r5 has all its signed routes")
 
 	lab.startNode(dead)
-	for output.Scan() {
-		t.Log(output.Text())
+	result := command.Wait()
+	require.Zero(t, result.ExitCode, result.Stderr)
+	require.Equal(t, ledger.CauseEmergency, lab.showKey(before.ActiveSKI).Cause)
+}
+
+func TestEmergencyWithoutAPublishedKeyKeepsItsRoutesAndItsDeadlineWithoutALeader(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
 	}
-	require.NoError(t, command.Wait())
+	const cycle = time.Minute
+	lab := startMemberLab(t, cycle)
+	before := lab.waitForStandby()
+	keyCount := slices.Max(lab.countViewKeys())
+	routes := getRouteSummary(t, lab.Inventory, "r5").Best
+	dead := lab.blockColdStart()
+
+	startedAt := time.Now()
+	command := labtest.StartCommand(t, "rollover", "start", "r4", "--emergency", "--all-keys", "--lab", lab.Directory)
+	testutil.WaitUntil(t, labTimeout, "every router has dropped both keys", func() bool {
+		require.Equal(t, routes.Sum(), getRouteSummary(t, lab.Inventory, "r5").Best.Sum(), "r5 has all its routes")
+		return slices.Max(lab.countViewKeys()) == keyCount-2
+	})
+	require.Less(t, time.Since(startedAt), cycle*7/10)
+	require.Zero(t, lab.fetchSigningStatus().SigningSKI)
+	require.Greater(t, getRouteSummary(t, lab.Inventory, "r5").Best.Unsigned, routes.Unsigned)
+	require.NotZero(t, command.Wait().ExitCode, "the new key is not published")
+
+	lab.startNode(dead)
+	lab.waitForRevocation(before.ActiveSKI)
+	testutil.WaitUntil(t, labTimeout, "r5 has its signed routes again", func() bool {
+		best := getRouteSummary(t, lab.Inventory, "r5").Best
+		require.Equal(t, routes.Sum(), best.Sum(), "r5 has all its routes")
+		return best.Valid == routes.Valid
+	})
 	require.Equal(t, ledger.CauseEmergency, lab.showKey(before.ActiveSKI).Cause)
 }

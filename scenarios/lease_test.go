@@ -2,12 +2,11 @@ package scenarios
 
 import (
 	"errors"
-	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,23 +25,22 @@ import (
 
 // startReplacement runs a second CA of the member, with an empty data directory, outside the supervisor.
 func (m publishingMember) startReplacement() publishingMember {
-	listener := testutil.Must(net.Listen("tcp", net.JoinHostPort(m.node.Host, "0")))
 	node := *m.node
 	configPath := m.ResolvePath(m.node.ConfigFile)
-	node.APIAddress = listener.Addr().String()
-	require.NoError(m.t, listener.Close())
+	node.APIAddress = m.allocateAddress()
 	settings := strings.NewReplacer(m.node.APIAddress, node.APIAddress, "'data'", "'replacement'", "events.jsonl", "replacement.jsonl").
 		Replace(string(testutil.Must(os.ReadFile(configPath))))
 	require.NoError(m.t, os.WriteFile(configPath+".replacement", []byte(settings), 0o600))
-	command := exec.CommandContext(m.t.Context(), labtest.GetBinary(m.t), "ca", "run", "--config", configPath+".replacement")
-	require.NoError(m.t, command.Start())
-	m.t.Cleanup(func() { _ = command.Wait() })
+	labtest.StartCommand(m.t, "ca", "run", "--config", configPath+".replacement")
 	replacement := publishingMember{m.testLab, &node}
 	testutil.WaitForSuccess(m.t, labTimeout, replacement.checkActive)
 	return replacement
 }
 
 func TestRepositoryRefusesASupersededCA(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	first := startPublishingMember(t)
 	client := first.supervisor
 	require.NoError(t, client.PauseNodes(t.Context(), first.node))
@@ -67,6 +65,9 @@ func TestRepositoryRefusesASupersededCA(t *testing.T) {
 }
 
 func TestEmergencyFinishesOnTheStandbyWhileTheFirstCAIsDead(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t, "--standby-cas")
 	standby := m.FindNode("ca:64502-standby")
 	leakedSKI := getRolloverStatus(t, m.Inventory, "r4").ActiveSKI
@@ -111,16 +112,13 @@ func TestTakeoverAtEachMilestoneOfARolloverKeepsThePromises(t *testing.T) {
 
 // holdNodeFault pauses or crashes nodes through "lab fault", so that the audit knows, until undo is called.
 func holdNodeFault(t *testing.T, lab *inventory.Inventory, faultType string, nodes ...*inventory.Node) (undo func()) {
-	var commands []*exec.Cmd
+	var commands []*labtest.Process
 	pids := map[string]int{}
 	for _, status := range supervisor.NewClient(lab).GetStatus(t.Context()) {
 		pids[status.ID] = status.PID
 	}
 	for _, node := range nodes {
-		command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "fault", lab.Directory, faultType, "--node",
-			node.ID, "--duration", "100")
-		require.NoError(t, command.Start())
-		commands = append(commands, command)
+		commands = append(commands, labtest.StartCommand(t, "lab", "fault", lab.Directory, faultType, "--node", node.ID, "--duration", "100"))
 		// A status query that reaches the node as it is paused would block for the supervisor's request timeout.
 		testutil.WaitUntil(t, labTimeout, node.ID+" has no active thread", func() bool { return !usage.HasActiveThread(pids[node.ID]) })
 		testutil.WaitUntil(t, labTimeout, node.ID+" has stopped", func() bool {
@@ -131,16 +129,20 @@ func holdNodeFault(t *testing.T, lab *inventory.Inventory, faultType string, nod
 	}
 	return func() {
 		for _, command := range commands {
-			require.NoError(t, command.Process.Signal(os.Interrupt))
+			require.False(t, command.HasExited())
+			command.SendSignal(syscall.SIGINT)
 		}
 		for _, command := range commands {
-			_ = command.Wait() // The error is the interrupt.
+			command.Wait()
 		}
 	}
 }
 
 // No milestone marks these phases, so the test holds the rollover in them.
 func TestTakeoverDuringSwitchAndRevokeKeepsThePromises(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	active := startPublishingMember(t, "--standby-cas", "--hold-time", "90s")
 	lab, client := active.Inventory, active.supervisor
 	standby := publishingMember{newTestLab(t, lab), lab.FindNode("ca:64502-standby")}
@@ -193,6 +195,9 @@ func requireKeyIsRevoked(t *testing.T, keys []api.Key, ski model.SKI) {
 }
 
 func TestStandbyWithOutdatedROAsWarnsAndKeepsThePublishedOnes(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t, "--standby-cas")
 	initialCount := m.getCacheStatus().ROACount
 	standby := publishingMember{m.testLab, m.FindNode("ca:64502-standby")}

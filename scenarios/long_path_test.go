@@ -13,10 +13,14 @@ import (
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/lab/forge"
+	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
 func TestPathAboveTheHopLimitIsCarriedUnsigned(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	const hopCount = bgpsec.MaxHops + 8
 	star := startStar(t, false)
 	path := bgpsec.Path{Hops: []bgpsec.Hop{{ASN: 64502, PCount: 1}}, Signatures: make([]p256.Signature, hopCount)}

@@ -1,17 +1,14 @@
 package scenarios
 
 import (
-	"bufio"
-	"os/exec"
 	"slices"
-	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
@@ -22,15 +19,10 @@ import (
 
 // runEmergencyUntilPurge returns the progress lines of an emergency up to its purge phase, and the rollover at that time.
 func (l *memberLab) runEmergencyUntilPurge(flags ...string) (progress string, rollover *api.Rollover) {
-	command := exec.Command(labtest.GetBinary(l.t),
+	command := labtest.StartCommand(l.t,
 		append([]string{"rollover", "start", "r4", "--emergency", "--wait", "--lab", l.Directory}, flags...)...)
-	lines := bufio.NewScanner(testutil.Must(command.StderrPipe()))
-	require.NoError(l.t, command.Start())
-	for !strings.Contains(progress, "r4: purge") && lines.Scan() {
-		progress += lines.Text() + "\n"
-	}
-	_ = command.Process.Kill()
-	_ = command.Wait()
+	progress = command.WaitForStderr("r4: purge")
+	command.Stop(syscall.SIGKILL)
 	status := getRolloverStatus(l.t, l.Inventory, "r4")
 	if status.Current == nil {
 		return progress, status.Last
@@ -39,6 +31,9 @@ func (l *memberLab) runEmergencyUntilPurge(flags ...string) (progress string, ro
 }
 
 func TestRouterOfAnotherMemberDoesNotDelayAnEmergency(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	t.Parallel()
 	const cycle = 20 * time.Second
 	for name, prepareLab := range map[string]func(*memberLab){

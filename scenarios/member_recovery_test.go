@@ -5,10 +5,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -17,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/rollover"
@@ -73,18 +72,13 @@ func TestAcceptedEmergencyAndHistorySurviveTheLossOfTheCA(t *testing.T) {
 	lab.wipeCA()
 	lab.waitForRevocation(ski)
 
-	var history api.KeyHistory
-	require.NoError(t, lab.Get(t.Context(), lab.ca, api.PathKeyHistory, &history))
+	// The key's revocation can precede the successor's first write, with which the emergency learns of it.
+	history := waitForMember(lab, api.PathKeyHistory, "the emergency has revoked", func(history api.KeyHistory) bool {
+		return len(history.Rollovers) > 2 && !history.Rollovers[2].RevocationAcknowledgedAt.IsZero()
+	})
 	assert.Empty(t, history.Gaps)
 	assert.Equal(t, emergency.ID, history.Rollovers[2].ID)
 	assert.Contains(t, history.Rollovers[2].RevokedSKIs, ski)
-}
-
-// allocateAddress returns a free address on the lab's host.
-func (l *memberLab) allocateAddress() string {
-	listener := testutil.Must(net.Listen("tcp", net.JoinHostPort(l.ca.Host, "0")))
-	require.NoError(l.t, listener.Close())
-	return listener.Addr().String()
 }
 
 // startSecondCA runs another process of the CA, with an empty disk, and returns the flags that select it.
@@ -96,13 +90,14 @@ func (l *memberLab) startSecondCA() []string {
 	settings.DataDirectory = "data"
 	settings.EventLogFile = ""
 	require.NoError(l.t, config.Write(filepath.Join(directory, "ca.toml"), &settings))
-	process := exec.CommandContext(l.t.Context(), labtest.GetBinary(l.t), "ca", "run", "--config", filepath.Join(directory, "ca.toml"))
-	require.NoError(l.t, process.Start())
-	l.t.Cleanup(func() { _ = process.Wait() })
+	labtest.StartCommand(l.t, "ca", "run", "--config", filepath.Join(directory, "ca.toml"))
 	return []string{"--server", "https://" + settings.APIListen, "--credentials", l.GetOperatorDirectory(l.ca.ASN)}
 }
 
 func TestSupersededCACannotUndoAQuarantine(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	lab := startMemberLab(t, 3*time.Second)
 	require.NoError(t, lab.supervisor.PauseNodes(t.Context(), lab.ca))
 	quarantine := append([]string{"rollover", "start", "r4", "--emergency", "--quarantine", "--wait"}, lab.startSecondCA()...)
@@ -142,12 +137,15 @@ func (l *memberLab) startKeyLosingRouter() (deliveryCount *atomic.Int32) {
 	httpapi.HandleJSON(mux, api.PathSigningKey, httpapi.AllowRead, activateKey)
 	stopKeys := func(*http.Request, api.SigningKeyStop) (status api.SigningKeyStatus, err error) { return status, nil }
 	httpapi.HandleJSON(mux, api.PathSigningKeyStop, httpapi.AllowRead, stopKeys)
-	listener := testutil.Must(tls.Listen("tcp", l.router.APIAddress, credentials.NewServerConfig(true)))
+	listener := tls.NewListener(testutil.Must(host.Listen(l.t.Context(), l.router.APIAddress)), credentials.NewServerConfig(true))
 	go func() { _ = httpapi.Serve(l.t.Context(), listener, mux, slog.New(slog.DiscardHandler)) }()
 	return deliveryCount
 }
 
 func TestRouterThatKeepsReportingNoKeyGetsOnlyAFew(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	lab := startMemberLab(t, 3*time.Second)
 	deliveryCount := lab.startKeyLosingRouter()
 	lab.waitForStatus("the CA stops replacing the key", func(status api.RolloverStatus) bool {
@@ -158,6 +156,9 @@ func TestRouterThatKeepsReportingNoKeyGetsOnlyAFew(t *testing.T) {
 }
 
 func TestKeyAgeSurvivesRouterRestartAndCADiskLoss(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	lab := startMemberLab(t, 3*time.Second)
 	before := lab.waitUntilIdle()
 	lab.killNode(lab.router)

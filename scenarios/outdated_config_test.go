@@ -36,6 +36,9 @@ func (m publishingMember) waitForKeyState(ski model.SKI, expected string) {
 }
 
 func TestOutdatedConfigurationKeepsARouterEnrolled(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	t.Parallel()
 	for name, nodeID := range map[string]string{"takeover": "ca:64502-standby", "restart": "ca:64502"} {
 		t.Run(name, func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/lab/inventory"
@@ -20,6 +21,9 @@ import (
 )
 
 func TestSigningRouterRefusesAPeerWithoutHoldTimer(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	star := startStar(t, false)
 	restart := star.crashNode("router:l")
 	star.editConfig("router:l", "\nhold_time = ", "\nhold_time = '0s' # ")
@@ -38,7 +42,7 @@ func (s *starLab) relaySession(source, destination string, relay func(output, in
 		return connection.Source == source && connection.Destination == destination
 	})
 	require.GreaterOrEqual(s.t, index, 0)
-	listener, err := new(net.ListenConfig).Listen(s.t.Context(), "tcp", "127.0.0.1:0")
+	listener, err := host.Listen(s.t.Context(), "127.0.0.1:0")
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = listener.Close() })
 	s.editConfig(source, s.Connections[index].Listen, listener.Addr().String())
@@ -48,7 +52,7 @@ func (s *starLab) relaySession(source, destination string, relay func(output, in
 			if err != nil {
 				return
 			}
-			outbound, err := new(net.Dialer).DialContext(s.t.Context(), "tcp", s.Connections[index].Listen)
+			outbound, err := host.Dial(s.t.Context(), new(net.Dialer), s.Connections[index].Listen)
 			if err != nil {
 				_ = inbound.Close()
 				continue
@@ -74,6 +78,9 @@ func relayMessages(output, input net.Conn, isRelayed func(messageType bgp.Messag
 }
 
 func TestRouteRefreshEndsTheDrainOfAPeerThatHasNotResigned(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	star := initStar(t, false)
 	var isFaulty atomic.Bool
 	// From when isFaulty is set until a ROUTE-REFRESH, the connection loses its UPDATEs and the messages of negotiated features.

@@ -38,6 +38,9 @@ func checkPrefixRemoval(t *testing.T, client *publication.Client) bool {
 }
 
 func TestPrefixRemovalWaitsUntilNoOtherPrefixSharesItsROA(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	anchor := publishingMember{m.testLab, m.FindNode("ca:ta")}
 	client := m.newPublicationClient()

@@ -16,6 +16,9 @@ import (
 )
 
 func TestEmergencyRevokesAfterTheCertificateGainsAPrefix(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	initialCount := m.getCacheStatus().ROACount
 	m.addPrefix("192.0.2.0/24")
@@ -38,6 +41,9 @@ func TestRevocationOvertakesROASigning(t *testing.T) {
 }
 
 func TestROAsAboveTheQuotaAreRefusedAndBlockNoRevocation(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	initialCount := m.getCacheStatus().ROACount
 	m.addPrefix("11.0.0.0/8")
@@ -58,6 +64,9 @@ func TestROAsAboveTheQuotaAreRefusedAndBlockNoRevocation(t *testing.T) {
 }
 
 func TestROAForAS0AuthorizesNoOrigin(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	initialCount := m.getCacheStatus().ROACount
 	prefix := netip.MustParsePrefix("10.2.0.128/25")
@@ -68,6 +77,9 @@ func TestROAForAS0AuthorizesNoOrigin(t *testing.T) {
 }
 
 func TestRemovingAPrefixCostsOnlyItsOwnROA(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	initialCount := m.getCacheStatus().ROACount
 	client := m.supervisor
@@ -82,6 +94,9 @@ func TestRemovingAPrefixCostsOnlyItsOwnROA(t *testing.T) {
 }
 
 func TestCAOfALargeMemberReissuesTheROAsThatSharedARemovedPrefix(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	initialCount := m.getCacheStatus().ROACount
 	m.writeROAFile(512, func(index int) string { return fmt.Sprintf("10.2.%d.%d/32", index>>8, byte(index)) })
@@ -106,6 +121,9 @@ func TestFederationIsAlarmedBeforeAStoppedCAsManifestExpires(t *testing.T) {
 }
 
 func TestMemberWhoseCAHasNotYetRunRaisesNoAlarm(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	directory := t.TempDir()
 	initial := m.getCacheStatus()

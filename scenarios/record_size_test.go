@@ -19,6 +19,9 @@ import (
 )
 
 func TestEmergencyIsDurableWhileRequestQueuesAreFull(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	const routerCount, queueLength = 200, 60
 	t.Parallel()
 	skipIfShort(t)

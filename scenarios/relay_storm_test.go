@@ -97,6 +97,29 @@ func TestChainWithoutCachesFollowsARevocationDuringAStorm(t *testing.T) {
 	})
 }
 
+// The rollovers use up the bursts of pings and announcements, and each healed outage ends with a slow answer.
+// The delays are virtual time, so they consist of timers only.
+func TestSilentLossOfCachesDelaysNoRevocationAfterSustainedChanges(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	} else if !labtest.IsOnVirtualTime() {
+		t.Skip("BenchmarkRelayedRevocation measures real processes")
+	}
+	chain := startChain(t, 20, "--signature-format=packed")
+	for outage := range 2 {
+		for range 6 {
+			chain.rollKey("x")
+		}
+		var heal func()
+		delays := chain.revokeDuringStorm(func() { heal = chain.blockCaches(chainRouters...) })
+		assert.Less(t, slices.Max(delays), time.Second, "outage %d: %v", outage, delays)
+		heal()
+		for _, name := range chainRouters {
+			chain.waitForRelayPeers(name)
+		}
+	}
+}
+
 // BenchmarkRelayedRevocation measures how long after its neighbour a router without caches applies a revocation, during a full-table storm.
 // It is already relayed, or its connections have just gone silent and it has yet to detect that.
 func BenchmarkRelayedRevocation(b *testing.B) {

@@ -129,6 +129,9 @@ func TestInternalPeerRelaysTheNetworksOwnCache(t *testing.T) {
 }
 
 func TestRouterThatRestartsWithoutCachesGetsItsFirstViewThroughTheRelay(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	runInBothFormats(t, func(t *testing.T, formatFlag string) {
 		star := initStar(t, false, formatFlag)
 		// The wait for the first view is a third of restart_time, which the short cycle would make too brief for a busy machine.
@@ -184,6 +187,9 @@ func TestRelayThatStallsOrDiesIsReplaced(t *testing.T) {
 }
 
 func TestSlowRelaysDoNotEndEveryRelayedSession(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	star := startStar(t, false, "--cycle", "30s")
 	star.blockCaches("b")
 	waitForSessionCount := func(isExpected func(count int) bool) {
@@ -229,6 +235,9 @@ func TestMissingFederationCacheRaisesAlarms(t *testing.T) {
 }
 
 func TestConfiguredIdentityLetsARouterWithAnEmptyDiskUseTheRelay(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	star := startStar(t, false)
 	node := star.FindNode("router:c")
 	editSettings(star.testLab, node, func(settings *router.Config) { settings.Caches[1].Identity = "pathseal://federation/cache/backup-0" })

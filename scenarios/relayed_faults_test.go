@@ -14,6 +14,9 @@ import (
 // The tests of this file repeat the faults of tests with cut-off routers, but leave those routers the relay.
 
 func TestFirstKeyIsValidAtOnceBehindARouterWithoutCaches(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	star := startStar(t, false)
 	star.rollKey("a", "--emergency", "--quarantine")
 	star.waitForBest(starUnsigned, "b", "c", "l")
@@ -26,6 +29,9 @@ func TestFirstKeyIsValidAtOnceBehindARouterWithoutCaches(t *testing.T) {
 }
 
 func TestRouterWithoutCachesRollsItsOwnKeySigned(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	star := startStar(t, false)
 	stopWatching := star.watchValidRoutes("b", "c")
 	heal := star.blockCaches("b")
@@ -62,6 +68,9 @@ func TestSignerWithoutCachesAndCALearnsOfItsRevocation(t *testing.T) {
 
 // b's sessions with standard peers carry its routes, and only its session with c the relay.
 func TestRouterWithoutCachesNeedsNoFallbackWithAStandardPeer(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	t.Parallel()
 	for name, capability := range map[string][]byte{"graceful restart": birdGracefulRestart, "none": nil} {
 		t.Run(name, func(t *testing.T) {
@@ -78,6 +87,9 @@ func TestRouterWithoutCachesNeedsNoFallbackWithAStandardPeer(t *testing.T) {
 }
 
 func TestRouterWithoutCachesDoesNotHoldARolloverForAStrictRouter(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	star := initStar(t, false)
 	star.editConfig("router:b", "[[peer]]", "[[peer]]\nrequire_bgpsec = true")
 	labtest.UpLab(t, star.Inventory)

@@ -9,10 +9,14 @@ import (
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/cache"
 	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/daemon"
 )
 
 func TestClientsThatListTooFewReplicasRaiseAnAlarm(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	l := startMemberLab(t, 3*time.Second)
 	cacheNode := l.FindNode("cache:64502")
 	editSettings(l.testLab, l.ca, func(settings *ca.Config) { settings.Repository = settings.Repository[:3] })

@@ -66,6 +66,9 @@ func (m publishingMember) getRouterStatus(name string) api.RolloverStatus {
 }
 
 func TestOnlyARequestMadeAfterAQuarantineLiftsIt(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	p := startCAPair(t)
 	p.first.cutFromRepository()
 	earlier := p.startAtBoth("rollover", "start", "r4")
@@ -134,6 +137,9 @@ func findReportedKey(t *testing.T, report compliance.Report, ski model.SKI) comp
 }
 
 func TestKeyThatALostEmergencyReplacedIsNotRetired(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	p := startCAPair(t)
 	leakedSKI := p.first.getRouterStatus("r4").ActiveSKI
 	p.first.cutFromRepository()
@@ -183,6 +189,9 @@ func TestHourOfARequestIncludesItsWaitForTheStandby(t *testing.T) {
 }
 
 func TestEarlierRequestDoesNotEndALaterFreeze(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	var before api.LeaseStatus
 	require.NoError(t, m.Get(t.Context(), m.node, api.PathLease, &before))

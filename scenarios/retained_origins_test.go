@@ -41,6 +41,9 @@ func (s *starLab) waitForRetainedOrigins(expected ...api.RetainedOrigins) {
 }
 
 func TestRevokedMemberKeepsItsOriginsUntilTheFederationEndsThem(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	star := startCoveredStar(t)
 	member := newPublishingMember(t, star.Inventory, 64500)
 	revocation := []string{"federation", "revoke", star.ResolvePath("federation"), "--asn", "64500"}

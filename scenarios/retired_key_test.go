@@ -15,6 +15,9 @@ import (
 var starRetired = api.BestCounts{Retired: starPrefixCount}
 
 func TestRoutesOfAPeerThatDoesNotResignAreRetiredAfterTheRevocation(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	l := startStandardPeerLab(t, birdGracefulRestart)
 	l.rollKey("a", "--allow-fallback")
 	l.waitForBest(starRetired, "b")
@@ -25,6 +28,9 @@ func TestRoutesOfAPeerThatDoesNotResignAreRetiredAfterTheRevocation(t *testing.T
 }
 
 func TestRoutesOfAPeerThatNeverResignsGoAfterTheirRetirement(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	l := startStandardPeerLab(t, birdGracefulRestart)
 	l.rollKey("a", "--allow-fallback")
 	testutil.WaitUntil(t, starTimeout, "the observer has no route", func() bool { return l.observer.countReceived() == 0 })

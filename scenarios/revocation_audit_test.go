@@ -9,6 +9,9 @@ import (
 )
 
 func TestAuditDatesARevocationThatPrecedesTheEventOfItsCA(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	m := startPublishingMember(t)
 	ski := m.getRouterStatus("r4").ActiveSKI
 	m.killNode(m.node)

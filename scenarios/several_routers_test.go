@@ -7,10 +7,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
 func TestOneCommandRollsSeveralRoutersOrNoneAfterBadInput(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	star := startStarWithStrictRouter(t)
 	before := getRolloverStatus(t, star.Inventory, "a")
 	for _, arguments := range [][]string{{"a", "unknown"}, {"a", "b", "a"}, {"a", "b", "--dry-run"}} {

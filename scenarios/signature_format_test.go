@@ -98,6 +98,9 @@ func (s *starLab) checkAlwaysValid(since time.Time) {
 }
 
 func TestFormatChangesUnderChurnWithoutDowngradeAcrossIBGP(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	t.Parallel()
 	for name, flags := range map[string][]string{"full mesh": nil, "reflectors": {"--route-reflectors"}} {
 		t.Run(name, func(t *testing.T) {
@@ -143,6 +146,9 @@ func (s *starLab) addStandardCustomer(name string, asn uint32) *standardSpeaker 
 }
 
 func TestStandardNeighbourOfAPackedIslandGetsSignedRoutesOnlyFromTheFirstSigner(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	const alarmCode = "peer_lacks_packed_format"
 	star := startStar(t, false, "--signature-format", "packed")
 	atOrigin, atTransit := star.addStandardCustomer("a", 64510), star.addStandardCustomer("b", 64511)

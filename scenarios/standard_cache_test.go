@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"net"
 	"testing"
 	"time"
 
@@ -20,9 +19,7 @@ import (
 func (s *starLab) useStandardRTR(name string, expected api.BestCounts) {
 	routerNode := s.FindNode("router:" + name)
 	cacheNode := s.FindNode(routerNode.Caches[0])
-	listener := testutil.Must(net.Listen("tcp", net.JoinHostPort(cacheNode.Host, "0")))
-	address := listener.Addr().String()
-	require.NoError(s.t, listener.Close())
+	address := s.allocateAddress()
 	s.killNode(routerNode)
 	s.killNode(cacheNode)
 	editSettings(s.testLab, cacheNode, func(settings *cache.Config) { settings.TCPListen = address })
@@ -46,6 +43,9 @@ func (s *starLab) expectUnusedRoutes(name string) {
 }
 
 func TestRevokedRoutesAreNotReadmittedBehindStandardCache(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	t.Parallel()
 	for name, revokeKey := range map[string]func(*starLab){
 		"one key": func(star *starLab) {

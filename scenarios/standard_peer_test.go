@@ -13,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/lab/forge"
+	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router"
 	"pathseal.example/pathseal/internal/router/signer"
@@ -102,6 +103,9 @@ func (l *standardPeerLab) waitForFallback() {
 }
 
 func TestFallbackKeepsTheRoutesOfAStandardPeerThatPreservesNoForwardingState(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	t.Parallel()
 	for name, capability := range map[string][]byte{
 		"BIRD": birdGracefulRestart, "FRR": frrGracefulRestart, "no forwarding bit": noForwardingGracefulRestart,
@@ -125,6 +129,9 @@ func TestFallbackKeepsTheRoutesOfAStandardPeerThatPreservesNoForwardingState(t *
 }
 
 func TestRolloverWaitsForACutOffRouterWhosePeerCannotBeAsked(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	l := startStandardPeerLab(t, nil)
 	l.addObserver("a", 65001, true) // It stands for the session on which transit receives the routes.
 	heal := l.cutOffRouters("router:b")
@@ -145,6 +152,9 @@ func TestRolloverWaitsForACutOffRouterWhosePeerCannotBeAsked(t *testing.T) {
 }
 
 func TestStandardPeerWithARevokedKeyLosesItsRoutesUntilItSignsWithTheNewOne(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	l := startStandardPeerLab(t, frrGracefulRestart)
 	l.rollKey("c", "--emergency")
 	l.waitForBest(api.BestCounts{}, "b")

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/lab/forge"
@@ -50,7 +51,7 @@ type standardSpeaker struct {
 // run connects again at once whenever the session ends.
 func (s *standardSpeaker) run(ctx context.Context) {
 	for clock.Sleep(ctx, 100*time.Millisecond) {
-		if connection, err := new(net.Dialer).DialContext(ctx, "tcp", s.address); err == nil {
+		if connection, err := host.Dial(ctx, new(net.Dialer), s.address); err == nil {
 			s.runSession(ctx, connection)
 		}
 	}

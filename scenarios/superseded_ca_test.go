@@ -65,6 +65,9 @@ func TestSupersededCARunsNoCommandAndListsNoKeys(t *testing.T) {
 }
 
 func TestRevokedKeyIsNeverCertifiedAgainAfterATakeover(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	p := startCAPair(t)
 	var routers []ca.RouterConfig
 	for index := range 64 { // With so many, the member record has capacity for one revoked key per router.

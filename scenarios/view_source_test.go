@@ -15,6 +15,9 @@ import (
 )
 
 func TestValidatorWithoutKeysRejectsWrongOriginsAndLeavesSignedRoutes(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
 	t.Parallel()
 	for name, table := range map[string]string{"cache": "[[cache]]\ntransport = 'tcp'", "roa_source": "[[roa_source]]"} {
 		t.Run(name, func(t *testing.T) {

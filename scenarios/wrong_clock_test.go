@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -12,19 +11,18 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// restartWithOffset restarts a CA of a lab that runs the result of buildSkewedBinary.
 func (m publishingMember) restartWithOffset(offset time.Duration) {
 	m.killNode(m.node)
-	require.NoError(m.t, os.WriteFile(m.ResolvePath(m.node.ConfigFile)+".offset", []byte(offset.String()), 0o600))
+	labtest.SetClockOffset(m.t, m.ResolvePath(m.node.ConfigFile), offset)
 	m.startNode(m.node)
 	testutil.WaitForSuccess(m.t, labTimeout, func() error { return m.Get(m.t.Context(), m.node, api.PathKeys, nil) })
 }
 
 func TestCAWithAClockAheadRefusesAndRecoversOnceItIsRight(t *testing.T) {
-	t.Parallel()
-	lab := initLab(t, true)
-	labtest.UpLabWithBinary(t, lab, buildSkewedBinary(t))
-	m := newPublishingMember(t, lab, 64502)
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
+	m := startPublishingMember(t)
 	before := m.getRouterStatus("r4")
 	keyCount := m.getCacheStatus().KeyCount
 

@@ -53,7 +53,11 @@ func getSimulator(t *testing.T) simulator.Executable {
 // runScenario removes the run's directory unless shouldKeepDirectory returns true.
 func runScenario(t *testing.T, s scenario.Scenario, shouldKeepDirectory func(string, scenario.Result) bool) scenario.Result {
 	executable, directory := getSimulator(t), testutil.Must(simulator.CreateDirectory())
-	ctx, cancel := context.WithTimeout(t.Context(), runTimeout+s.MinDuration.Duration()/50)
+	timeout := runTimeout + s.MinDuration.Duration()/50
+	if deadline, hasDeadline := t.Deadline(); hasDeadline {
+		timeout = max(timeout, time.Until(deadline)/2) // At the idle priority of 'make test', a run can get almost no CPU time.
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	result, err := executable.RunScenario(ctx, s, directory)
 	if shouldKeepDirectory(directory, result) {
@@ -135,7 +139,7 @@ func TestNoRestoreOrRecoveryUndoesAWrite(t *testing.T) {
 		require.Positive(t, returnedCount.Load(), "writes that a holder had to return")
 		require.Positive(t, recordCount.Load(), "records that a router had to keep")
 	})
-	for seed := uint64(1); seed <= 3; seed++ {
+	for seed := uint64(1); seed <= 4; seed++ { // The last has hosted CAs.
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			result := requireNoFinding(t, scenario.Generate(scenario.ProfileRestores, seed))

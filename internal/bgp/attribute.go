@@ -76,7 +76,7 @@ type Attributes struct {
 	Transitive []byte
 	// BGPsecPath is the BGPsec_PATH value, or nil for an unsigned route.
 	BGPsecPath []byte
-	// PathKeys holds the records of bgpsec.AppendPathKey. It is parsed and encoded only with Encoding.PathKeys.
+	// PathKeys holds the records of bgpsec.AppendPathKey. It is parsed and encoded only with Encoding.PathKeys or Encoding.KeyCommunities.
 	PathKeys []byte
 }
 
@@ -127,7 +127,7 @@ func getCommunitySize(code byte) int {
 	case attributeExtendedCommunities:
 		return 8
 	case attributeLargeCommunities:
-		return 12
+		return largeCommunitySize
 	case attributeIPv6ExtendedCommunities:
 		return 20
 	default:

@@ -89,7 +89,7 @@ func startSession(h *handshake, sendHoldTime time.Duration) (*Session, error) {
 		s.Encoding.BGPsec[family] = s.Local.BGPsecReceive[family] && s.Remote.BGPsecSend[family]
 	}
 	s.Encoding.ExtendedMessages = s.Local.ExtendedMessage && s.Remote.ExtendedMessage
-	s.Encoding.PathKeys = s.Features.Has(FeaturePathKeys)
+	s.Encoding.PathKeys, s.Encoding.KeyCommunities = s.Features.Has(FeaturePathKeys), true
 	limitUnsentBytes(socket)
 	if s.HoldTime == 0 {
 		// Without BGP keepalives, only TCP can detect a host that has failed.

@@ -151,7 +151,7 @@ func makePrefixes(family Family, count int) []Prefix {
 func TestSessionDeliversLargeStreamInOrder(t *testing.T) {
 	t.Parallel()
 	sender, receiver := connectSessions(t, PeerConfig{HoldTime: 90 * time.Second})
-	if receiver.Remote != fullCapabilities || receiver.Encoding != (Encoding{FourByteASN: true, BGPsec: bothFamilies}) ||
+	if receiver.Remote != fullCapabilities || receiver.Encoding != (Encoding{FourByteASN: true, BGPsec: bothFamilies, KeyCommunities: true}) ||
 		receiver.RemoteID != makeRouterID(1) {
 		t.Fatalf("negotiated %+v and %+v with %v", receiver.Remote, receiver.Encoding, receiver.RemoteID)
 	}

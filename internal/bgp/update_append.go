@@ -134,7 +134,9 @@ func AppendAttributes(dst []byte, encoding Encoding, attributes *Attributes, nex
 	if len(attributes.ClusterList) > 0 && encoding.Internal {
 		dst = appendAttribute(dst, flagOptional, attributeClusterList, attributes.ClusterList)
 	}
-	if len(attributes.Transitive) > 0 {
+	if len(attributes.PathKeys) > 0 && encoding.KeyCommunities && !encoding.PathKeys && attributes.allowsKeyCommunities() {
+		dst = appendTransitive(dst, encoding, addKeyCommunities(attributes.Transitive, attributes.PathKeys))
+	} else if len(attributes.Transitive) > 0 {
 		dst = appendTransitive(dst, encoding, attributes.Transitive)
 	}
 	if needsAS4Path {

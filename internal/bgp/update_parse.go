@@ -16,6 +16,8 @@ type Encoding struct {
 	ExtendedMessages bool
 	// PathKeys is true if both sides offered FeaturePathKeys.
 	PathKeys bool
+	// KeyCommunities makes key communities path keys. Unless PathKeys is true, path keys are also sent in that form.
+	KeyCommunities bool
 }
 
 // GetMaxMessageLength returns the limit on a message that is sent, header included.
@@ -39,7 +41,7 @@ type Update struct {
 	Malformed error
 
 	// Storage for attribute values that cannot alias the message body.
-	pathBuffer, as4PathBuffer, transitiveBuffer []byte
+	pathBuffer, as4PathBuffer, transitiveBuffer, pathKeyBuffer, communityBuffer []byte
 }
 
 // updateParser holds the state of one ParseUpdate call.
@@ -97,6 +99,9 @@ func ParseUpdate(body []byte, encoding Encoding, update *Update) error {
 	}
 	if !encoding.FourByteASN {
 		update.mergeAS4Attributes(attributes)
+	}
+	if encoding.KeyCommunities && parser.hasSeen(attributeLargeCommunities) {
+		update.takeKeyCommunities()
 	}
 	return nil
 }

@@ -38,7 +38,7 @@ func (c *Config) buildASPAs() (aspas memberlog.ASPAs, err error) {
 
 func (f *loadedFiles) checkASPAs() error {
 	for _, item := range f.Version.ASPAs {
-		if !f.issuer.Certificate.Resources.ContainsASN(item.Customer) && !f.previousASPAs.GetRecord(item.Customer).Equal(item.Record) {
+		if !f.issuer.Certificate.Resources.ContainsASN(item.Customer) && !f.previous.ASPAs.GetRecord(item.Customer).Equal(item.Record) {
 			return config.InputErrorf("[[aspa]]: AS%d is outside the resources of %s", item.Customer, f.CertificateFile)
 		}
 	}

@@ -35,7 +35,9 @@ type mockFabric struct {
 	probes        []api.Probe
 	routers       map[string]*api.SigningKeyStatus
 	blockedPhases []string
-	report        api.RouterReport
+	// details holds what routers report of their sessions.
+	details map[string]*api.RouterDetails
+	report  api.RouterReport
 	// observeUpdate, if set, is called under the mutex after each change of the mirror.
 	observeUpdate func(*rrdp.Update, *rpki.Result)
 	objects       map[string][]byte
@@ -113,7 +115,7 @@ func (m *mockFabric) submitReports(context.Context) {
 		message.Position = m.report.Position
 	}
 	for name, status := range m.routers {
-		message.Router = name
+		message.Router, message.Details = name, m.details[name]
 		message.Answers = nil
 		for _, probe := range m.probes {
 			answer := api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, Quiescent: probe.PreviousProbeRound != 0}

@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/ca/succession"
+	"pathseal.example/pathseal/internal/ca/tlsrevocation"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -156,10 +157,9 @@ func (k *keyRollover) applyTrust(ctx context.Context) {
 	if err != nil || trust.Hash == k.trustHash {
 		return // The lease loop reports an unreachable repository.
 	}
-	if err := k.Daemon.Credentials.ApplyTrustUpdate(trust.TLSUpdate); err != nil {
-		k.Daemon.Logger.Warn("TLS trust update failed", "error", err)
+	if tlsrevocation.ExchangeUpdate(ctx, k.Daemon, trust, k.Repository.AddTrust) == nil {
+		k.trustHash = trust.Hash
 	}
-	k.trustHash = trust.Hash
 }
 
 func (k *keyRollover) buildObservation(state keyState) succession.Observation {

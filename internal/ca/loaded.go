@@ -4,10 +4,17 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/authority/memberlog"
+	"pathseal.example/pathseal/internal/model"
 )
 
 // AppliedVersionFileName, in a member's data directory, holds the version of the configuration that the host last applied.
 const AppliedVersionFileName = "applied.json"
+
+// AppliedVersion is the content of AppliedVersionFileName.
+type AppliedVersion struct {
+	EnrolmentSKI model.SKI `json:"enrolment_ski"`
+	memberlog.Version
+}
 
 // LoadedConfig is everything that a reload replaces. It is immutable.
 type LoadedConfig struct {

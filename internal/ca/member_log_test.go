@@ -313,20 +313,44 @@ func TestTakeoverAfterARecoveryKeepsAKeyThatTheBackupLacks(t *testing.T) {
 // The count ends with the publication of the revocation. A busy machine can add a commit of progress, so the best run counts.
 func TestEmergencyTakesThreeRaftEntries(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	readIndex := func() uint64 {
-		var status api.RepoStatus
-		require.NoError(t, f.operator.Get(t.Context(), f.replica.formatURL(api.PathRepoStatus), &status))
-		return status.LastLogIndex
-	}
 	var counts []uint64
 	for range 8 {
 		f.waitUntilIdle()
-		ski, startIndex := f.fabric.getStatus("r1").SigningSKI, readIndex()
+		ski, startIndex := f.fabric.getStatus("r1").SigningSKI, f.readLastLogIndex()
 		var rollover api.Rollover
 		require.NoError(t, f.postRequest(api.PathRollovers, api.RolloverRequest{Router: "r1", Emergency: true}, &rollover))
 		f.waitUntil("the key is withdrawn", func() bool { return !f.fabric.hasKey(ski) })
-		counts = append(counts, readIndex()-startIndex)
+		counts = append(counts, f.readLastLogIndex()-startIndex)
 		f.waitForPhase(rollover.ID, api.PhaseDone)
 	}
 	require.LessOrEqual(t, slices.Min(counts), uint64(3), "%v", counts)
+}
+
+// The drain lasts until its timeout, which precedes the next standby's. Other writers can add an entry, so the best run counts.
+func TestEmergencyCommitsNoProgressDuringItsDrain(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.fabric.blockPhases(api.PhaseDrain)
+	var counts []uint64
+	for len(counts) < 4 && !slices.Contains(counts, 0) {
+		f.waitUntilIdle()
+		var rollover api.Rollover
+		require.NoError(t, f.postRequest(api.PathRollovers, api.RolloverRequest{Router: "r1", Emergency: true}, &rollover))
+		startIndex, count := f.readLastLogIndex(), uint64(0)
+		f.waitUntil("the drain has ended", func() bool {
+			index := f.readLastLogIndex()
+			current := queryMember[api.Rollover](f, api.PathRollovers+"/"+rollover.ID)
+			if current.Phase == api.PhaseDrain {
+				count = index - startIndex
+			}
+			return current.DrainResult != ""
+		})
+		counts = append(counts, count)
+	}
+	require.Contains(t, counts, uint64(0))
+}
+
+func (f *fixture) readLastLogIndex() uint64 {
+	var status api.RepoStatus
+	require.NoError(f.t, f.operator.Get(f.t.Context(), f.replica.formatURL(api.PathRepoStatus), &status))
+	return status.LastLogIndex
 }

@@ -10,7 +10,15 @@ import (
 )
 
 func TestEmergencyRevokesTheDrainingKeyOfTheRoutersFormerName(t *testing.T) {
-	f := startFixture(t, 1, nil)
+	f := startFixture(t, 2, nil)
+	// A drain waits only for routers with sessions, so r2 is the peer of r1. Its rollover shows that both have reported that.
+	f.fabric.runLocked(func() {
+		f.fabric.details = map[string]*api.RouterDetails{
+			"r1": {PeerIDs: []uint64{api.ComputeReporterID(testASN, "r2")}},
+			"r2": {PeerIDs: []uint64{api.ComputeReporterID(testASN, "r1")}},
+		}
+	})
+	f.runRollover(api.RolloverRequest{Router: "r2"}, api.PhaseDone)
 	former := f.fabric.getStatus("r1")
 	f.fabric.blockPhases(api.PhaseDrain)
 	renamed := f.fabric.startRouter()

@@ -114,6 +114,7 @@ func TestRouterAndProvidersOfARemovedASNBlockNoReload(t *testing.T) {
 	time.Sleep(time.Second) // The CA stores only a certificate with a later notAfter.
 	f.changeResources(testPrefix)
 	f.waitUntil("the CA has stored the certificate", func() bool { return readCertificate() != initialCertificate })
+	require.NoError(t, ca.CheckConfig(f.member.configPath))
 	require.NoError(t, f.reloadMember())
 	require.NoError(t, f.reloadMember())
 	f.memberSettings.ASPAs[0].Providers = []uint32{0}

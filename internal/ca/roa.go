@@ -68,7 +68,7 @@ func (f *loadedFiles) checkROAs() error {
 	if f.blankROAFileError != nil {
 		return f.blankROAFileError
 	}
-	for _, payload := range f.Version.ROAs.RemovePayloads(f.previousROAs) {
+	for _, payload := range f.Version.ROAs.RemovePayloads(f.previous.ROAs) {
 		if !f.issuer.Certificate.Resources.ContainsPrefix(payload.Prefix) {
 			return config.InputErrorf("ROA prefix %s is outside the resources of %s", payload.Prefix, f.CertificateFile)
 		}

@@ -102,11 +102,13 @@ func TestROAOfARemovedPrefixBlocksNoReload(t *testing.T) {
 	time.Sleep(time.Second) // The CA stores only a certificate with a later notAfter.
 	f.changeResources(netip.MustParsePrefix("198.51.100.0/23"))
 	f.waitUntil("the CA has stored the certificate", func() bool { return readCertificate() != initialCertificate })
+	require.NoError(t, ca.CheckConfig(f.member.configPath))
 	f.memberSettings.ROAs = f.memberSettings.ROAs[:1]
 	require.NoError(t, f.reloadMember())
 	require.NoError(t, f.reloadMember())
 	f.memberSettings.ROAs = append(f.memberSettings.ROAs, ca.ROAConfig{Prefix: widePrefix})
 	require.ErrorContains(t, f.reloadMember(), "outside the resources")
+	require.ErrorContains(t, ca.CheckConfig(f.member.configPath), "outside the resources")
 }
 
 func TestReloadAcceptsACertificateFileThatIsOlderThanThePublishedOne(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"os/exec"
-	"slices"
 
+	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/rpki"
 )
@@ -19,9 +19,10 @@ func CheckRouterASNs(settings *Config) error {
 	return checkRouterASNs(settings, certificate, nil)
 }
 
-func checkRouterASNs(settings *Config, certificate *rpki.Certificate, previousRouters []RouterConfig) error {
+func checkRouterASNs(settings *Config, certificate *rpki.Certificate, previousRouters memberlog.Routers) error {
 	for _, router := range settings.Routers {
-		if router.ASN != 0 && !certificate.Resources.ContainsASN(router.ASN) && !slices.Contains(previousRouters, router) {
+		previous, _ := previousRouters.FindRouter(router.Name)
+		if router.ASN != 0 && !certificate.Resources.ContainsASN(router.ASN) && router.ASN != previous.ASN {
 			return config.InputErrorf("router %q: AS%d is outside the resources of %s", router.Name, router.ASN, settings.CertificateFile)
 		}
 	}
@@ -30,7 +31,7 @@ func checkRouterASNs(settings *Config, certificate *rpki.Certificate, previousRo
 
 // checkResources checks the configuration against the CA's certificate and the files of its host.
 func (f *loadedFiles) checkResources() error {
-	return cmp.Or(checkRouterASNs(f.Config, f.issuer.Certificate, f.previousRouters), f.checkROAs(), f.checkASPAs(), CheckCommands(f.Config))
+	return cmp.Or(checkRouterASNs(f.Config, f.issuer.Certificate, f.previous.Routers), f.checkROAs(), f.checkASPAs(), CheckCommands(f.Config))
 }
 
 // CheckCommands returns an error that names each command of an external router that cannot be run.

@@ -22,7 +22,7 @@ type RouterConfig struct {
 	DialsCA bool `toml:"dials_ca,omitempty"`
 	// ASN is the AS number for which the router signs. Default: the CA's `asn`.
 	ASN uint32 `toml:"asn,omitempty"`
-	// StandardRTR marks a router that has only standard RTR caches, and so cannot report to the gates.
+	// StandardRTR marks a router that has only standard RTR caches, and so cannot report its view to the gates.
 	StandardRTR bool `toml:"standard_rtr,omitempty"`
 	// External marks another vendor's router, which generates its own keys.
 	External bool `toml:"external,omitempty"`

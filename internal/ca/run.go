@@ -66,10 +66,8 @@ type loadedFiles struct {
 	issuer *rpki.Issuer
 	// blankROAFileError refuses a reload. A CA that starts with it keeps its published ROAs.
 	blankROAFileError error
-	// What the previous load had need not be within the resources: the CA stores a certificate without a removed prefix or ASN by itself.
-	previousROAs    memberlog.ROAs
-	previousASPAs   memberlog.ASPAs
-	previousRouters []RouterConfig
+	// What previous has need not be within the resources: the CA stores a certificate without a removed prefix or ASN by itself.
+	previous memberlog.Version
 }
 
 // Role is the part of a daemon that differs between the trust anchor and a member's CA.
@@ -214,6 +212,11 @@ func CheckConfig(configPath string) error {
 	if err != nil {
 		return err
 	}
+	// Only the CA's user can read the file. Without it, everything must be within the resources.
+	applied, _ := NewStateFile[AppliedVersion](files.Config, AppliedVersionFileName, nil, "").LoadState()
+	if applied.EnrolmentSKI == files.issuer.Certificate.GetEnrolmentSKI() {
+		files.previous = applied.Version
+	}
 	return files.checkResources()
 }
 
@@ -256,7 +259,7 @@ func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
 		isFileNewer := files.issuer.Certificate.NotBefore.After(n.GetIssuer().Certificate.NotBefore) &&
 			!files.issuer.Certificate.Equal(previous.issuer.Certificate.Certificate)
 		if !isFileNewer {
-			files.previousROAs, files.previousASPAs, files.previousRouters = previous.Version.ROAs, previous.Version.ASPAs, previous.Routers
+			files.previous = previous.Version
 		}
 		published := *files // certificate_file may be older than the published certificate.
 		published.issuer = n.GetIssuer()

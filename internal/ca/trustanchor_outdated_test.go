@@ -35,6 +35,7 @@ func TestReplacementInOutdatedDirectoryKeepsThePublishedList(t *testing.T) {
 			request := f.createMemberRequest()
 			f.waitForMemberCertificate(f.anchor.addResource(request, keepsPrefixes))
 			restoreAnchor()
+			f.connectCommands(f.anchor)
 			if name == "new key" {
 				request = testutil.Must(ca.CreateMemberRequest(filepath.Join(t.TempDir(), ca.KeyFileName), testASN))
 			}
@@ -46,7 +47,7 @@ func TestReplacementInOutdatedDirectoryKeepsThePublishedList(t *testing.T) {
 	}
 }
 
-func TestUnpublishedASNChangeSurvivesALaterPrefixChange(t *testing.T) {
+func TestASNChangeOfAStandbySurvivesALaterPrefixChange(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	request := f.createMemberRequest()
 	standbyDirectory := t.TempDir()
@@ -55,12 +56,15 @@ func TestUnpublishedASNChangeSurvivesALaterPrefixChange(t *testing.T) {
 	f.anchorProcess.startDaemon()
 	standby := anchorCommands{testutil.Must(anchor.LoadTrustAnchor(f.anchorSettings.KeyFile.String(),
 		f.anchorSettings.CertificateFile.String(), standbyDirectory))}
-	unpublished := testutil.Must(ca.ParseCertificatePEM(standby.addResource(request, false)))
+	f.connectCommands(standby)
+	changed := testutil.Must(ca.ParseCertificatePEM(standby.addResource(request, false)))
+	f.waitUntil("the command has committed its request", func() bool { return standby.SubmitRequests(t.Context()) == nil })
+	f.connectCommands(f.anchor)
 	f.waitForMemberCertificate(f.anchor.addResource(request, true))
 	f.anchorProcess.replaceDisk("")
 	f.anchorSettings.MembersDirectory = config.Path(standbyDirectory)
 	f.anchorProcess.startDaemon()
-	f.waitForAdditions(unpublished, addedPrefix)
+	f.waitForAdditions(changed, addedPrefix)
 }
 
 // waitForAdditions waits until the published certificate for the key of subject has prefix and additionalASN.

@@ -89,6 +89,7 @@ func TestRenewalInOutdatedDirectoryKeepsPublishedPrefixes(t *testing.T) {
 	f.waitForMemberCertificate(changedPEM)
 	changed := testutil.Must(ca.ParseCertificatePEM(changedPEM))
 	restoreAnchor()
+	f.connectCommands(f.anchor)
 	time.Sleep(time.Second) // The resolution of a certificate's dates.
 	renewed := testutil.Must(ca.ParseCertificatePEM(testutil.Must(f.anchor.RenewMember(f.createMemberRequest(), testASN))))
 	f.anchorProcess.startDaemon()
@@ -227,4 +228,45 @@ func TestTLSRootIsNotRetiredWhileStoppedNodeOfAnotherHostDependsOnIt(t *testing.
 	require.Contains(t, listHolders(), holder)
 	testutil.Must(enrolment.RevokeCredentials(t.Context(), f.getAnchorDirectory(), identity.RoleCache, "backup"))
 	require.NotContains(t, listHolders(), holder)
+}
+
+func TestRunningRevocationCoversAnEnrolmentThatItsDirectoryLacked(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.saveTLSRoot(f.federation.GetAuthority(identity.FederationASN))
+	restoreAnchor := f.backUpAnchor()
+	f.admitMember(f.openFederation(f.getAnchorDirectory()), testASN)
+	restoreAnchor()
+	require.NoError(t, os.Remove(filepath.Join(f.anchorSettings.MembersDirectory.String(), "replicas.json")))
+	federation := testutil.Must(enrolment.OpenFederation(t.Context(), f.getAnchorDirectory()))
+	defer federation.Close()
+	require.Error(t, federation.GetConnectError())
+	require.NoError(t, federation.RevokeMember(t.Context(), testASN))
+	f.anchorProcess.startDaemon()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.True(t, federation.WaitForRevocation(ctx, testASN))
+	require.False(t, testutil.Must(f.openFederation(f.getAnchorDirectory()).GetMember(testASN)).IsCertified())
+}
+
+func TestRevocationIsNotConfirmedBeforeItHasReadTheLog(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.saveTLSRoot(f.federation.GetAuthority(identity.FederationASN))
+	federation := f.openFederation(f.getAnchorDirectory())
+	f.admitMember(federation, testASN)
+	require.True(t, f.revokeMember(federation, testASN, time.Minute))
+	restoreAnchor := f.backUpAnchor()
+	f.anchorProcess.stopDaemon()
+	f.admitMember(f.openFederation(f.getAnchorDirectory()), testASN) // It is committed, and not published.
+	restoreAnchor()
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	federation = testutil.Must(enrolment.OpenFederation(cancelled, f.getAnchorDirectory()))
+	defer federation.Close()
+	require.Error(t, federation.GetConnectError())
+	require.False(t, f.revokeMember(federation, testASN, time.Second), "no trust anchor has published the second enrolment's revocation")
+	f.anchorProcess.startDaemon()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.True(t, federation.WaitForRevocation(ctx, testASN))
+	require.False(t, testutil.Must(f.openFederation(f.getAnchorDirectory()).GetMember(testASN)).IsCertified())
 }

@@ -57,6 +57,7 @@ func runCache(ctx context.Context, configPath string, discardingSync DiscardingS
 			reader.setProbeCount(probeCount)
 		},
 		Logger:              node.Logger,
+		ListenAddress:       settings.Listen,
 		OnAwaitedPosition:   func(position model.Position) { reader.expediteRead(position) },
 		ListStandardClients: func() []netip.Addr { return server.ListStandardClients() },
 	})
@@ -66,34 +67,34 @@ func runCache(ctx context.Context, configPath string, discardingSync DiscardingS
 	}
 	sessionLimit := node.Descriptors.Reserve(rtr.MaxSessionCount, 2) // One is for each of listen and tcp_listen.
 	node.SendRenewal = renewal.SendToServers(node.Credentials, settings.Repository)
-	server = rtr.NewServer(rtr.ServerOptions{
-		Cycle: cycle, SessionID: sessionID, FirstSerial: rand.Uint32(), Credentials: node.Credentials, SessionLimit: sessionLimit,
-		OnReport: forwarder.Submit, OnDisconnect: forwarder.MarkDisconnected, OnRefreshRequest: func() { reader.requestRead() },
-		ForwardRenewal: node.SendRenewal, Logger: node.Logger,
-	})
 	records, err := openRevocationStore(filepath.Join(settings.DataDirectory.String(), revocationFileName))
 	if err != nil {
 		node.Logger.Warn("reading the revocation records failed", "error", err)
-	}
-	output := newPublisher(tal, server, records.GetLog, node.Alarms, cycle)
-	output.trust = trustFollower{talPath: settings.TALFile.String(), node: node}
-	endedOriginsPath := filepath.Join(settings.DataDirectory.String(), endedOriginsFileName)
-	if err := output.loadEndedOrigins(endedOriginsPath); err != nil {
-		node.Logger.Warn("reading the ended origins failed", "path", endedOriginsPath, "error", err)
 	}
 	recordTransport := httpapi.NewClient(node.Credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
 	defer recordTransport.Close()
 	verifier := feed.Verifier{Credentials: node.Credentials, ReplicaCount: len(settings.Repository)}
 	recordReader := feed.NewReader(recordTransport, verifier, records)
 	mirror.ReadRevocations = recordReader.ReadUpTo
+	server = rtr.NewServer(rtr.ServerOptions{
+		Cycle: cycle, SessionID: sessionID, FirstSerial: rand.Uint32(), Credentials: node.Credentials, SessionLimit: sessionLimit,
+		OnReport: forwarder.Submit, OnDisconnect: forwarder.MarkDisconnected, OnRefreshRequest: func() { reader.requestRead() },
+		ForwardRenewal: node.SendRenewal, GetRepositoryTime: recordReader.GetRepositoryTime, Logger: node.Logger,
+	})
+	output := newPublisher(tal, server, records.GetLog, node.Alarms, cycle)
+	output.trust = trustFollower{talPath: settings.TALFile.String(), node: node}
+	endedOriginsPath := filepath.Join(settings.DataDirectory.String(), endedOriginsFileName)
+	if err := output.loadEndedOrigins(endedOriginsPath); err != nil {
+		node.Logger.Warn("reading the ended origins failed", "path", endedOriginsPath, "error", err)
+	}
 	var source repository
 	var tasks []func(context.Context) error
 	if discardingSync != nil {
 		source, output.validate = discardingMirror{mirror, discardingSync}, acceptEmptyView
 	} else {
 		mirrorPath := filepath.Join(settings.DataDirectory.String(), mirrorFileName)
-		stored, runStore := addMirrorStore(mirror, mirrorPath, model.Cycle(cycle), node.Logger)
-		archived, runArchive := addArchive(node, settings, stored)
+		runStore := addMirrorStore(mirror, output, mirrorPath, node.Logger)
+		archived, runArchive := addArchive(node, settings, mirror)
 		source, tasks = archived, append(tasks, newTask(runStore), newTask(runArchive))
 	}
 	reader = newFetcher(source, output, cycle)

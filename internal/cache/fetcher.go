@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/pace"
@@ -26,6 +28,10 @@ const (
 const (
 	pushIntervalPerProbe = 5 * time.Millisecond
 	maxPushInterval      = 8 * time.Second
+	// The keys of a federation-wide emergency are published before any drains. So after pushBurstCount changes in
+	// a row, one is also read at most once per pushIntervalPerKey for each key.
+	pushBurstCount     = 4
+	pushIntervalPerKey = 400 * time.Microsecond
 )
 
 // repository is the part of rrdp.Client that a cache uses.
@@ -51,7 +57,8 @@ type fetcher struct {
 
 	refetch refetchPolicy
 
-	probeCount atomic.Int64
+	pushLimiter *rate.Limiter
+	probeCount  atomic.Int64
 	// emergencyPosition is the latest argument of expediteRead, or nil. pushPolicyChanged follows a change of it or of probeCount.
 	emergencyPosition atomic.Pointer[model.Position]
 	pushPolicyChanged chan struct{}
@@ -62,7 +69,7 @@ type fetcher struct {
 func newFetcher(source repository, output *publisher, cycle time.Duration) *fetcher {
 	return &fetcher{repository: source, publisher: output, cycle: cycle, readRequested: make(chan struct{}, 1),
 		pacer: pace.NewPacer(expeditedReadCount, expeditedReadInterval), pushPolicyChanged: make(chan struct{}, 1),
-		readFailed: make(chan struct{}, 1)}
+		readFailed: make(chan struct{}, 1), pushLimiter: rate.NewLimiter(1, pushBurstCount)}
 }
 
 // requestRead makes a read start after this call, subject to the rate limit. It does not block.
@@ -88,12 +95,20 @@ func (f *fetcher) setProbeCount(count int) {
 	notify.Send(f.pushPolicyChanged)
 }
 
-// waitForPushInterval returns when a change after position, which has been served since servedAt, is due to be read.
-func (f *fetcher) waitForPushInterval(ctx context.Context, position model.Position, servedAt time.Time) {
+// waitForPushInterval returns when a change after served, which has been served since servedAt, is due to be read.
+func (f *fetcher) waitForPushInterval(ctx context.Context, served *rtr.Data, servedAt time.Time) {
+	maxInterval := min(maxPushInterval, model.Cycle(f.cycle).PollInterval())
+	keyInterval := min(time.Duration(len(served.Keys))*pushIntervalPerKey, maxInterval)
+	f.pushLimiter.SetLimit(rate.Every(max(keyInterval, pushIntervalPerKey)))
+	reservation := f.pushLimiter.Reserve()
 	for ctx.Err() == nil {
-		interval := min(time.Duration(f.probeCount.Load())*pushIntervalPerProbe, maxPushInterval, model.Cycle(f.cycle).PollInterval())
-		delay := time.Until(servedAt.Add(interval))
-		if awaited := f.emergencyPosition.Load(); delay <= 0 || awaited != nil && awaited.Compare(position) > 0 {
+		interval := min(time.Duration(f.probeCount.Load())*pushIntervalPerProbe, maxInterval)
+		delay := max(time.Until(servedAt.Add(interval)), reservation.Delay())
+		if delay <= 0 {
+			return
+		}
+		if awaited := f.emergencyPosition.Load(); awaited != nil && awaited.Compare(served.Attestation.Position) > 0 {
+			reservation.Cancel()
 			return
 		}
 		select {
@@ -177,7 +192,7 @@ func (f *fetcher) runLongPoll(ctx context.Context) {
 		position := data.Attestation.Position
 		servedAt := time.Now()
 		if f.retryUntilSuccess(ctx, func(ctx context.Context) error { return f.repository.WaitForChange(ctx, position) }) {
-			f.waitForPushInterval(ctx, position, servedAt)
+			f.waitForPushInterval(ctx, data, servedAt)
 			f.requestChanges()
 		}
 		data = f.publisher.waitForData(ctx, func(data *rtr.Data) bool { return data.Attestation.Position != position })

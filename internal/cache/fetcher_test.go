@@ -2,11 +2,13 @@ package cache
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 func TestEmergencyRevocationIsReadDespiteTheRateLimit(t *testing.T) {
@@ -55,4 +57,25 @@ func TestPushedReadsAreSpacedWhileManyKeysDrain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPushedReadsOfManyKeysAreSpacedAfterABurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, served := newFetcher(nil, nil, 10*time.Minute), &rtr.Data{Keys: make([]rtr.Key, 10_000)}
+		measureDelay := func() time.Duration {
+			startedAt := time.Now()
+			reader.waitForPushInterval(t.Context(), served, startedAt)
+			return time.Since(startedAt).Round(time.Millisecond)
+		}
+		for range pushBurstCount {
+			assert.Zero(t, measureDelay())
+		}
+		assert.Equal(t, 4*time.Second, measureDelay())
+		reader.emergencyPosition.Store(&model.Position{Epoch: 1})
+		for range 10 {
+			assert.Zero(t, measureDelay())
+		}
+		reader.emergencyPosition.Store(nil)
+		assert.Equal(t, 4*time.Second, measureDelay(), "the emergency's reads take no tokens")
+	})
 }

@@ -8,12 +8,15 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"strings"
 	"sync"
+	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/rpki/publication"
 	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
@@ -22,13 +25,17 @@ const (
 	// Each frame of the file is an rrdp.Mirror in gob with the objects that have changed. An empty one is withdrawn.
 	// A file whose last frame has the zero cursor selects a snapshot.
 	mirrorFileFormat = "pathseal cache mirror 1"
+	// fallbackPrefix precedes the URI of an object of rpki.Validator.ListFallbackObjects in a frame.
+	fallbackPrefix     = "fallback "
+	maxMirrorSaveDelay = 10 * time.Second
 	// The file is rewritten when it exceeds twice the size of the objects by this.
 	maxMirrorExcessBytes   = 1 << 20
 	targetMirrorFrameBytes = 1 << 20
 )
 
-// mirrorStore keeps the mirror on disk, so that a restarted cache downloads only what has changed. The file is
-// disposable, and is never served: it only selects the delta of the first read, which is confirmed and validated like any other.
+// mirrorStore keeps the mirror and the validator's fallback sets on disk. So a restarted cache downloads only what has changed,
+// and answers a repository that has lost publications as a running one does. The file is disposable. Its objects are
+// validated again, and none is served before the first quorum-confirmed read.
 type mirrorStore struct {
 	file    *durable.AppendFile
 	changed chan struct{}
@@ -36,6 +43,8 @@ type mirrorStore struct {
 	mutex sync.Mutex
 	// unsaved has the changes since the last call of saveChanges.
 	unsaved rrdp.Mirror
+	// fallbackObjects is the last argument of recordUpdate, or the file's.
+	fallbackObjects map[string][]byte
 
 	// saved is the content of the file, once its queue is empty.
 	saved rrdp.Mirror
@@ -55,7 +64,14 @@ func openMirrorStore(path string) (*mirrorStore, rrdp.Mirror, error) {
 		s.applyChanges(changes)
 	}
 	mirror := s.saved
-	mirror.Objects = maps.Clone(mirror.Objects)
+	mirror.Objects, s.fallbackObjects = make(map[string][]byte, len(s.saved.Objects)), map[string][]byte{}
+	for key, content := range s.saved.Objects {
+		if uri, isFallback := strings.CutPrefix(key, fallbackPrefix); isFallback {
+			s.fallbackObjects[uri] = content
+		} else {
+			mirror.Objects[uri] = content
+		}
+	}
 	return s, mirror, err
 }
 
@@ -75,7 +91,7 @@ func (s *mirrorStore) applyChanges(changes rrdp.Mirror) {
 }
 
 // recordUpdate does not wait for the disk.
-func (s *mirrorStore) recordUpdate(update *rrdp.Update) {
+func (s *mirrorStore) recordUpdate(update *rrdp.Update, fallbackObjects map[string][]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.unsaved.Objects == nil {
@@ -85,6 +101,10 @@ func (s *mirrorStore) recordUpdate(update *rrdp.Update) {
 	for _, change := range update.Changes {
 		s.unsaved.Objects[change.URI] = change.Content
 	}
+	for _, change := range publication.DiffObjects(s.fallbackObjects, fallbackObjects) {
+		s.unsaved.Objects[fallbackPrefix+change.URI] = change.Content
+	}
+	s.fallbackObjects = fallbackObjects
 	notify.Send(s.changed)
 }
 
@@ -129,43 +149,34 @@ func (s *mirrorStore) writeFrames(changes rrdp.Mirror) (err error) {
 	return s.file.Flush()
 }
 
-// run saves the changes at most twice per cycle, and when ctx ends. A failure only makes the next start download more.
+// run saves each change within maxMirrorSaveDelay, and when ctx ends. A failure makes the next start download more.
 func (s *mirrorStore) run(ctx context.Context, cycle model.Cycle, logger *slog.Logger) {
-	for ctx.Err() == nil {
+	for isLast := false; !isLast; {
 		select {
 		case <-ctx.Done():
 		case <-s.changed:
-			clock.Sleep(ctx, cycle.PollInterval())
+			clock.Sleep(ctx, min(cycle.PollInterval(), maxMirrorSaveDelay))
 		}
+		isLast = ctx.Err() != nil
 		if err := s.saveChanges(); err != nil {
 			logger.Warn("saving the mirror failed", "error", err)
 		}
-		clock.Sleep(ctx, 4*cycle.PollInterval())
 	}
-	_ = s.saveChanges() // The loop may have ended in its pause.
 }
 
-// storedMirror passes each update of a mirror to a store.
-type storedMirror struct {
-	repository
-	store *mirrorStore
-}
-
-// Sync implements repository.
-func (m storedMirror) Sync(ctx context.Context) (*rrdp.Update, error) {
-	update, err := m.repository.Sync(ctx)
-	if err == nil {
-		m.store.recordUpdate(update)
-	}
-	return update, err
-}
-
-// addMirrorStore restores client from path, and returns the mirror to read and a task to run.
-func addMirrorStore(client *rrdp.Client, path string, cycle model.Cycle, logger *slog.Logger) (repository, func(context.Context)) {
+// addMirrorStore restores client and output from path, and returns a task to run.
+func addMirrorStore(client *rrdp.Client, output *publisher, path string, logger *slog.Logger) func(context.Context) {
 	store, restored, err := openMirrorStore(path)
 	if err != nil {
 		logger.Warn("reading the stored mirror failed", "path", path, "error", err)
 	}
+	output.restoreFrom(store, restored)
 	client.RestoreMirror(restored)
-	return storedMirror{client, store}, func(ctx context.Context) { store.run(ctx, cycle, logger) }
+	return func(ctx context.Context) { store.run(ctx, model.Cycle(output.cycle), logger) }
+}
+
+// restoreFrom must precede the first update. mirror is the result of openMirrorStore.
+func (p *publisher) restoreFrom(store *mirrorStore, mirror rrdp.Mirror) {
+	p.store, p.storedObjects = store, maps.Clone(mirror.Objects)
+	maps.Copy(p.storedObjects, store.fallbackObjects)
 }

@@ -8,13 +8,17 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/revocation"
+	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 	"pathseal.example/pathseal/internal/rpki/rrdp"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 func TestStoredMirrorIsAlwaysTheStateOfItsCursorAndStaysBounded(t *testing.T) {
@@ -28,7 +32,7 @@ func TestStoredMirrorIsAlwaysTheStateOfItsCursorAndStaysBounded(t *testing.T) {
 			URI: fmt.Sprint(random.IntN(5)), Content: bytes.Repeat([]byte{byte(len(states))}, random.IntN(3)<<16),
 		}})
 		position := model.Position{Epoch: 1, Serial: uint64(len(states))}
-		store.recordUpdate(&rrdp.Update{Changes: publication.DiffObjects(held, next), Attestation: model.Attestation{Position: position}})
+		store.recordUpdate(&rrdp.Update{Changes: publication.DiffObjects(held, next), Attestation: model.Attestation{Position: position}}, nil)
 		states, held = append(states, next), next
 		if random.IntN(2) == 0 {
 			continue
@@ -56,7 +60,7 @@ func TestPartlySavedMirrorHasNoCursor(t *testing.T) {
 	for index := range 6 {
 		update.Changes = append(update.Changes, publication.Change{URI: fmt.Sprint(index), Content: make([]byte, targetMirrorFrameBytes)})
 	}
-	store.recordUpdate(update)
+	store.recordUpdate(update, nil)
 	require.NoError(t, store.saveChanges())
 	_, restored, err := openMirrorStore(path)
 	require.NoError(t, err)
@@ -76,13 +80,55 @@ func TestMirrorThatIsDeletedWhileInUseIsWrittenAgain(t *testing.T) {
 		store.recordUpdate(&rrdp.Update{
 			Changes:     []publication.Change{{URI: fmt.Sprint(serial), Content: []byte{1}}},
 			Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: serial}},
-		})
+		}, nil)
 		require.NoError(t, store.saveChanges())
 	}
 	_, restored, err := openMirrorStore(path)
 	require.NoError(t, err)
 	require.Equal(t, map[string][]byte{"0": {1}, "1": {1}}, restored.Objects)
 	require.Equal(t, model.Position{Epoch: 1, Serial: 1}, restored.Cursor.Position)
+}
+
+// restartFromMirror replaces the cache by one that starts from the file at path, reads once and saves that.
+func (f *cacheFixture) restartFromMirror(path string) {
+	output := newPublisher(rpki.NewTAL(f.anchor.Certificate, "https://127.0.0.1/ta.cer"), rtr.NewServer(rtr.ServerOptions{Cycle: testCycle}),
+		f.records.GetLog, f.publisher.alarms, testCycle)
+	store, restored, err := openMirrorStore(path)
+	require.NoError(f.t, err)
+	output.restoreFrom(store, restored)
+	require.Nil(f.t, output.server.GetData())
+	f.fetcher = newFetcher(f.memoryRepository, output, testCycle)
+	f.mirror = nil
+	update := testutil.Must(f.Sync(f.t.Context()))
+	update.Changes = append(publication.DiffObjects(restored.Objects, f.mirror), update.Changes...)
+	require.NoError(f.t, output.applyUpdate(update))
+	require.NoError(f.t, store.saveChanges())
+}
+
+func TestRestartedCacheKeepsTheKeysThatTheRepositoryHasLost(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *cacheFixture) {
+		path, member, backup := filepath.Join(t.TempDir(), mirrorFileName), f.members[0], maps.Clone(f.objects)
+		lostKey := member.addRouterKey()
+		member.removeRouterKey(f.keys[0])
+		f.publishPoint(member.reissueManifest(testLifetime))
+		f.restartFromMirror(path)
+		f.objects = backup
+		for range 3 { // From the second restart on, the stored mirror is the recovered one.
+			f.restartFromMirror(path)
+			require.Equal(t, []uint32{1}, f.expectKeysAfter(0, lostKey, f.keys[1]).DegradedASNs)
+		}
+
+		addRecords(f.records, revocation.CauseEmergency, time.Hour, model.KeyID{ASN: 1, SKI: lostKey})
+		f.restartFromMirror(path)
+		f.expectKeysAfter(0, f.keys[1])
+
+		nextKey := member.addRouterKey()
+		f.publishPoint(member.reissueManifest(testLifetime))
+		f.restartFromMirror(path)
+		require.Empty(t, f.expectKeysAfter(0, nextKey, f.keys[1]).DegradedASNs)
+		store, _, _ := openMirrorStore(path)
+		require.Empty(t, store.fallbackObjects)
+	})
 }
 
 func FuzzOpenMirrorStore(f *testing.F) {

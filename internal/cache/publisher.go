@@ -60,6 +60,9 @@ type publisher struct {
 	// validate is validator.Validate, except in RunLightweight.
 	validate func(now time.Time) *rpki.Result
 	trust    trustFollower
+	// store is nil in RunLightweight. storedObjects holds the objects that the previous process had in use, until the first update.
+	store         *mirrorStore
+	storedObjects map[string][]byte
 	// getRevocations returns the cache's current records.
 	getRevocations func() *revocation.Log
 	result         *rpki.Result
@@ -102,6 +105,13 @@ func getMemberASN(member *rpki.Certificate) uint32 {
 func (p *publisher) applyUpdate(update *rrdp.Update) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.addEndedManifests(update.Notices.EndedManifests)
+	anchorErr := p.applyTrust(update.Trust)
+	if len(p.storedObjects) > 0 {
+		p.validator.LimitROAs(p.maxROACount)
+		p.validator.RestoreFallbackSets(p.storedObjects, time.Now())
+		p.storedObjects = nil
+	}
 	for _, change := range update.Changes {
 		if len(change.Content) == 0 {
 			p.validator.DeleteObject(change.URI)
@@ -109,9 +119,10 @@ func (p *publisher) applyUpdate(update *rrdp.Update) error {
 			p.validator.PutObject(change.URI, change.Content)
 		}
 	}
-	p.addEndedManifests(update.Notices.EndedManifests)
-	anchorErr := p.applyTrust(update.Trust)
 	p.validateAndPublish(update, time.Now())
+	if p.store != nil {
+		p.store.recordUpdate(update, p.validator.ListFallbackObjects())
+	}
 	if !p.result.TrustAnchorValid {
 		return cmp.Or(anchorErr, errTrustAnchorInvalid)
 	}

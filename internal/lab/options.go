@@ -72,6 +72,8 @@ type InitOptions struct {
 	Direct bool
 	// BFD runs BFD on every BGP link, through the proxies.
 	BFD bool
+	// SkipHungRouters turns that setting on at every member's CA.
+	SkipHungRouters bool
 	// Lightweight leaves out the legacy routers, and makes the nodes of all but two networks lightweight: see inventory.Node.
 	Lightweight bool
 }
@@ -88,8 +90,8 @@ func (o *InitOptions) validateSettings() error {
 	case o.HoldTime != 0 && (o.HoldTime < 3*time.Second || o.HoldTime > time.Hour):
 		return config.InputErrorf("--hold-time %s is not between 3s and 1h", o.HoldTime)
 	}
-	if len(o.FederationHosts) > 0 && len(o.Hosts) == 0 || len(o.FederationHosts) > replicaCount {
-		return config.InputErrorf("--federation-hosts requires --hosts, and takes at most %d hosts", replicaCount)
+	if len(o.FederationHosts) > 0 && len(o.Hosts) == 0 || len(o.FederationHosts) > replicaCount+backupCacheCount {
+		return config.InputErrorf("--federation-hosts requires --hosts, and takes at most %d hosts", replicaCount+backupCacheCount)
 	}
 	hosts := slices.Concat(o.Hosts, o.FederationHosts)
 	for index, host := range hosts {
@@ -148,7 +150,7 @@ func (p *plan) chooseSettings() {
 		minHoldTime, p.connectRetry = 6*time.Second, 250*time.Millisecond
 	}
 	holdTime := cmp.Or(options.HoldTime, min(max(options.Cycle/20*3, minHoldTime), 90*time.Second)).Round(time.Second)
-	m.HoldTime = config.Duration(holdTime)
+	m.HoldTime, m.SkipHungRouters = config.Duration(holdTime), options.SkipHungRouters
 	m.RestartTime = config.Duration(max(min(options.Cycle/5, 120*time.Second), holdTime).Round(time.Second))
 
 	signingRouterCount := 0

@@ -69,6 +69,13 @@ func TestFederationHostsRunOnlyTheFederation(t *testing.T) {
 		require.Equal(t, node.Host, p.inventory.Supervisors[node.SupervisorIndex].Host)
 	}
 	require.Len(t, p.inventory.ListHosts(), 4)
+	options.FederationHosts = []string{"c", "d", "e", "f", "g", "h", "i"}
+	require.NoError(t, options.validateSettings())
+	p, err = newPlan(t.TempDir(), shape, options)
+	require.NoError(t, err)
+	for index, node := range slices.Concat(p.replicas, p.backups) {
+		require.Equal(t, options.FederationHosts[index], node.Host, node.ID)
+	}
 	options.FederationHosts = []string{"a.example"}
 	require.ErrorContains(t, options.validateSettings(), "twice")
 }

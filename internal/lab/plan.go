@@ -179,7 +179,11 @@ func (p *plan) addFederation() {
 	}
 	for index := range backupCacheCount {
 		name := fmt.Sprintf("backup-%d", index)
-		node := p.addNode(hosts[index*(len(hosts)-1)], &inventory.Node{ID: "cache:" + name, Role: identity.RoleCache, Name: name})
+		host := hosts[index*(len(hosts)-1)]
+		if replicaCount+index < len(p.options.FederationHosts) {
+			host = hosts[replicaCount+index]
+		}
+		node := p.addNode(host, &inventory.Node{ID: "cache:" + name, Role: identity.RoleCache, Name: name})
 		p.backups = append(p.backups, p.connectToRepository(node, inventory.KindRRDP))
 	}
 }

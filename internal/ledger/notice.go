@@ -107,8 +107,9 @@ func (e *editor) retireKey(key Key, entry *Entry) {
 	if key.Cause != CauseScheduled || key.WithdrawnAt.IsZero() || e.isRouterExposed(&key) {
 		return
 	}
+	isHidden := e.isRetirementInvalid(&key, entry, e.GetRouter(key.Member, key.Router).latestCompromiseAt)
 	e.pendingRetirements = append(e.pendingRetirements, retirement{
-		RetiredKey{key.KeyID, key.WithdrawnAt}, memberName{key.Member, key.Router}, e.isRetirementInvalid(&key, entry), entry.Time,
+		RetiredKey{key.KeyID, key.WithdrawnAt}, memberName{key.Member, key.Router}, isHidden, entry.Time,
 	})
 	if len(e.pendingRetirements) == maxPendingRetirementCount {
 		e.mergeRetirements()
@@ -165,10 +166,9 @@ func removeOldRetirements(list []retirement, addedCount int) []retirement {
 
 // isRetirementInvalid reports whether another member published key first, or whether a recovery has put entry
 // after an emergency or an end of the enrolment that followed the key's revocation.
-func (s *State) isRetirementInvalid(key *Key, entry *Entry) bool {
+func (s *State) isRetirementInvalid(key *Key, entry *Entry, compromisedAt time.Time) bool {
 	original, _ := s.FindKey(key.SKI)
-	return original.Member != key.Member && original.KeyID == key.KeyID || s.isEnrolmentEnded(entry) ||
-		s.GetRouter(key.Member, key.Router).latestCompromiseAt.After(key.GetCauseTime())
+	return original.Member != key.Member && original.KeyID == key.KeyID || s.isEnrolmentEnded(entry) || compromisedAt.After(key.GetCauseTime())
 }
 
 // findStatedTime returns decision.At before its normalization, since replicas of every release must order two decisions alike.
@@ -196,6 +196,9 @@ func (e *editor) markCompromised(member uint32, name string, entry *Entry) {
 		router := e.editRouter(member, name)
 		router.compromise = newDecision(entry)
 		router.latestCompromiseAt = clock.SelectLater(router.latestCompromiseAt, router.compromise.At)
+		if !e.keepsRetiredKeys(router, entry) {
+			router.retirementEnd, router.latestRetirementEndAt = router.compromise, router.latestCompromiseAt
+		}
 	}
 	e.dropRetiredKeys(entry, func(retired retirement) bool {
 		return retired.router.member == member && (name == "" || retired.router.name == "" || retired.router.name == name)

@@ -114,6 +114,9 @@ type Router struct {
 	compromise Decision
 	// latestCompromiseAt is later than compromise.At if that entry was restored.
 	latestCompromiseAt time.Time
+	// retirementEnd and latestRetirementEndAt are the same without the entries for which keepsRetiredKeys holds.
+	retirementEnd         Decision
+	latestRetirementEndAt time.Time
 }
 
 type activation struct {

@@ -149,7 +149,7 @@ func (s *State) describeRevokedKey(key *Key, exposed exposure) RevokedKey {
 	case key.Cause != CauseScheduled:
 	case s.isRouterExposed(key), position < exposed.anyRouter, key.Router == "" && position < exposed.someRouter:
 		described.ViewCause = CauseEmergency
-	case s.isRetirementInvalid(key, &Entry{Member: key.Member}):
+	case s.isRetirementInvalid(key, &Entry{Member: key.Member}, s.GetRouter(key.Member, key.Router).latestRetirementEndAt):
 		described.ViewCause = CauseEmergency
 	case member.IsRevoked(), position < member.Certification.Position, s.isEnrolmentEnded(&entry):
 		described.ViewCause = CauseMember
@@ -160,7 +160,7 @@ func (s *State) describeRevokedKey(key *Key, exposed exposure) RevokedKey {
 // isRouterExposed reports whether an emergency on the router of key has followed its revocation. The entry that says
 // that a revocation was scheduled can arrive after the revocation and after an emergency.
 func (s *State) isRouterExposed(key *Key) bool {
-	compromise := s.GetRouter(key.Member, key.Router).compromise
+	compromise := s.GetRouter(key.Member, key.Router).retirementEnd
 	return compromise.Position > key.Revocation.Position || s.findStatedTime(compromise).After(s.findStatedTime(key.Revocation))
 }
 
@@ -174,4 +174,21 @@ func (e *Entry) AffectsKey(key *Key) bool {
 		cause = CauseFederation
 	}
 	return cause.canReplace(key.Cause) || e.HasEarlierSuspicion(key)
+}
+
+// keepsRetiredKeys reports whether entry leaves valid the key with which router signs: it is an emergency's request for that key,
+// or the revocation of a standby. Views then keep the router's retired keys, so that their routes can drain. A thief gains nothing by them.
+func (s *State) keepsRetiredKeys(router *Router, entry *Entry) bool {
+	isValid := func(ski model.SKI) bool {
+		key, isKnown := s.GetKey(router.Member, ski)
+		return isKnown && !key.IsRevoked()
+	}
+	switch entry.Kind {
+	case KindEmergencyRequested:
+		return isValid(entry.SKI)
+	case KindKeyRevoked, KindKeyRevokedByFederation:
+		key, _ := s.GetKey(router.Member, entry.SKI)
+		return key.ActivatedAt.IsZero() && isValid(router.FindActiveSKI(entry.Position))
+	}
+	return false
 }

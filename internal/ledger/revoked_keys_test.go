@@ -18,6 +18,9 @@ func TestRevokedKeysHaveTheCauseThatViewsNeed(t *testing.T) {
 	emergency, scheduled := newEntry(KindKeyRevoked, CauseEmergency, 1, "r1"), newEntry(KindKeyRevoked, CauseScheduled, 1, "r1")
 	otherKey := Entry{Kind: KindKeyRevoked, Cause: CauseEmergency, Member: 1, Router: "r1", SKI: model.SKI{3}, Time: now}
 	copied := newEntry(KindKeyPublished, "", 2, "r1")
+	publication, request := otherKey, otherKey
+	publication.Kind, request.Kind = KindKeyPublished, KindEmergencyRequested
+	activation := Entry{Kind: KindKeyActivated, Member: 1, Router: "r1", SKI: model.SKI{4}, Time: now}
 	for name, test := range map[string]struct {
 		entries  []Entry
 		expected Cause
@@ -31,6 +34,10 @@ func TestRevokedKeysHaveTheCauseThatViewsNeed(t *testing.T) {
 		"later quarantine":               {[]Entry{scheduled, newEntry(KindQuarantined, "", 1, "r1")}, CauseEmergency},
 		"quarantine of another router":   {[]Entry{scheduled, newEntry(KindQuarantined, "", 1, "r2")}, CauseScheduled},
 		"emergency on another key":       {[]Entry{scheduled, otherKey}, CauseEmergency},
+		"revocation of the standby":      {[]Entry{scheduled, activation, publication, otherKey}, CauseScheduled},
+		"emergency that drains":          {[]Entry{scheduled, publication, request}, CauseScheduled},
+		"emergency that has drained":     {[]Entry{scheduled, publication, request, otherKey}, CauseEmergency},
+		"emergency without a valid key":  {[]Entry{scheduled, request}, CauseEmergency},
 		"emergency without a router":     {[]Entry{scheduled, newEntry(KindEmergencyRequested, "", 1, "")}, CauseEmergency},
 		"later revocation of the member": {[]Entry{scheduled, newEntry(KindMemberRevoked, "", 1, "")}, CauseMember},
 		"revocation of the member":       {[]Entry{newEntry(KindMemberRevoked, "", 1, "")}, CauseMember},

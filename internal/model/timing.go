@@ -39,6 +39,10 @@ func (c Cycle) GateOverrideDelay() time.Duration { return 144 * time.Duration(c)
 // EmergencyStageTimeout is the longest time for which an emergency stages a new key.
 func (c Cycle) EmergencyStageTimeout() time.Duration { return time.Duration(c) / 10 }
 
+// MinPublicationTimeout is the least time that an emergency waits for the publication of its new key.
+// It covers an election, and the first publication of a process that has taken the emergency over.
+const MinPublicationTimeout = 5 * time.Second
+
 // EmergencyStallTimeout is how long an emergency's drain may make no progress.
 func (c Cycle) EmergencyStallTimeout() time.Duration { return time.Duration(c) / 10 }
 

@@ -7,12 +7,16 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
-// presenceGracePeriod covers the pause between two long-polls of a running CA.
-const presenceGracePeriod = 3 * time.Second
+// computePresenceTimeout returns how long a running CA can be without an open long-poll at the replicas that answer:
+// while it or its replica is slow, or until it has given up its long-poll at one that has failed.
+func computePresenceTimeout(cycle model.Cycle) time.Duration {
+	return min(max(time.Duration(cycle), 3*time.Second), 30*time.Second)
+}
 
 // caPresence records which members' CAs follow the ledger at this replica. A CA always has a long-poll open,
 // so its end shows at once that the CA has stopped. It is safe for concurrent use.
@@ -44,11 +48,11 @@ func (p *caPresence) trackRead(ctx context.Context, asn uint32) (endRead func())
 	return func() { updateReads(-1, ctx.Err() == nil) }
 }
 
-func (p *caPresence) listASNs() (asns []uint32) {
+func (p *caPresence) listASNs(timeout time.Duration) (asns []uint32) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for asn, reads := range p.byASN {
-		if reads.openCount > 0 || time.Since(reads.answeredAt) < presenceGracePeriod {
+		if reads.openCount > 0 || time.Since(reads.answeredAt) < timeout {
 			asns = append(asns, asn)
 		}
 	}
@@ -56,16 +60,28 @@ func (p *caPresence) listASNs() (asns []uint32) {
 }
 
 func (r *replica) describePresence(*http.Request) (api.CAPresence, error) {
-	return api.CAPresence{ASNs: r.presence.listASNs(), ExternalRouters: r.reports.ListExternalRouters()}, nil
+	timeout := computePresenceTimeout(r.cycle)
+	presence := api.CAPresence{ExternalRouters: r.reports.ListExternalRouters(), ASNs: r.presence.listASNs(timeout)}
+	if time.Since(r.transport.createdAt) >= timeout { // A CA may still wait for the previous process.
+		presence.CoveredReplicas = []string{r.transport.getReplica(r.id).Name}
+	}
+	for id, peer := range r.transport.peers {
+		// Only the leader sends to every peer, and a replica that it cannot reach serves no CA.
+		if failure := peer.failure.Load(); failure != nil && r.view.Load().leaderID == r.id && time.Since(failure.since) >= timeout {
+			presence.CoveredReplicas = append(presence.CoveredReplicas, r.transport.getReplica(id).Name)
+		}
+	}
+	return presence, nil
 }
 
 // federationPresence is the union of the replicas' api.CAPresence.
 type federationPresence struct {
 	isRunning       map[uint32]bool
 	externalRouters map[uint32][]string
+	// isComplete means that a member which isRunning lacks has no running CA.
+	isComplete bool
 }
 
-// collectPresence leaves out a replica that does not answer. Its CAs move to another.
 func (r *replica) collectPresence(ctx context.Context) federationPresence {
 	ctx, cancel := context.WithTimeout(ctx, publication.PresenceTimeout)
 	defer cancel()
@@ -77,12 +93,22 @@ func (r *replica) collectPresence(ctx context.Context) federationPresence {
 	}
 	answers[len(peers)], _ = r.describePresence(nil)
 	requests.Wait()
-	union := federationPresence{map[uint32]bool{}, map[uint32][]string{}}
+	return mergePresence(answers)
+}
+
+// mergePresence takes one element for each replica, which is the zero value if it has not answered.
+func mergePresence(answers []api.CAPresence) federationPresence {
+	union := federationPresence{isRunning: map[uint32]bool{}, externalRouters: map[uint32][]string{}}
+	isCovered := map[string]bool{}
 	for _, answer := range answers {
 		for _, asn := range answer.ASNs {
 			union.isRunning[asn] = true
 		}
 		maps.Copy(union.externalRouters, answer.ExternalRouters)
+		for _, name := range answer.CoveredReplicas {
+			isCovered[name] = true
+		}
 	}
+	union.isComplete = len(isCovered) >= len(answers)
 	return union
 }

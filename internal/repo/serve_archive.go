@@ -18,7 +18,8 @@ func (r *replica) registerArchiveRoutes(mux *httpapi.Mux) {
 	rule := httpapi.AllowFederation(identity.RoleCache)
 	points := &validator{superseded: new(ledger.State)}
 	httpapi.HandleJSON(mux, "POST "+api.PathArchiveIndex, rule, r.readArchiveIndex)
-	httpapi.HandleJSON(mux, "POST "+api.PathArchiveTrust, rule, func(request *http.Request, trust api.Trust) (struct{}, error) {
+	trustRule := httpapi.AllowFederation(identity.RoleCache, identity.RoleHostedCA)
+	httpapi.HandleJSON(mux, "POST "+api.PathArchiveTrust, trustRule, func(request *http.Request, trust api.Trust) (struct{}, error) {
 		return struct{}{}, r.mergeTrust(request.Context(), trust)
 	})
 	httpapi.HandleQuery(mux, "POST "+api.PathArchivePoint, rule, func(request *http.Request) (version api.PointVersion, err error) {

@@ -73,11 +73,14 @@ func (s *state) describeMemberProgress(order *ledger.Order, asn uint32, presence
 		hasStarted, isUnfinished = hasStarted || isRequested, isUnfinished || isRequested && !emergency.Finish.IsSet()
 	}
 	row.RouterCount = len(hasKeyLeft)
+	isCAMissing := !presence.isRunning[asn] && (row.RemainingKeyCount > 0 || isUnfinished)
+	isCAStopped := isCAMissing && presence.isComplete
+	row.IsCAUnknown = isCAMissing && !isCAStopped
 	if row.RemainingKeyCount == 0 {
 		row.State, row.RevokedSeconds = api.MemberDone, max(revokedAt.Sub(order.Request.At), 0).Seconds()
-		if isUnfinished { // State must not depend on presence, which lacks running CAs while they or their replica are slow.
+		if isUnfinished {
 			row.State = api.MemberPurging
-			if !presence.isRunning[asn] {
+			if isCAStopped {
 				row.ManualCause = api.ManualStoppedCA
 			}
 		}
@@ -96,7 +99,7 @@ func (s *state) describeMemberProgress(order *ledger.Order, asn uint32, presence
 	switch {
 	case !s.hasCurrentLog(asn):
 		row.ManualCause = api.ManualPreviousCA
-	case !presence.isRunning[asn]:
+	case isCAStopped:
 		row.ManualCause = api.ManualStoppedCA
 	case len(row.ExternalRouters) > 0:
 		row.ManualCause = api.ManualExternalRouter

@@ -24,7 +24,8 @@ func TestMemberStateInAnOrderDoesNotDependOnThePresenceOfItsCA(t *testing.T) {
 	applyEntry(ledger.Entry{Kind: ledger.KindReplacementOrdered, ID: "o", ExpiresAt: time.Now().Add(time.Hour)})
 	order := current.Ledger.ListOrders()[0]
 	describeProgress := func(isRunning bool) *api.OrderProgress {
-		row := current.describeMemberProgress(&order, firstASN, federationPresence{isRunning: map[uint32]bool{firstASN: isRunning}})
+		presence := federationPresence{isRunning: map[uint32]bool{firstASN: isRunning}, isComplete: true}
+		row := current.describeMemberProgress(&order, firstASN, presence)
 		require.Equal(t, 1, row.KeyCount)
 		return &api.OrderProgress{Progress: []api.MemberProgress{row}}
 	}
@@ -34,7 +35,12 @@ func TestMemberStateInAnOrderDoesNotDependOnThePresenceOfItsCA(t *testing.T) {
 			progress := describeProgress(isRunning)
 			assert.Equal(t, expectedState, progress.Progress[0].State, "isRunning %t", isRunning)
 			assert.Equal(t, isFinished, progress.IsFinished(), "state %s, isRunning %t", expectedState, isRunning)
+			assert.Zero(t, progress.CountUnknownCAs())
 		}
+		incomplete := api.OrderProgress{Progress: []api.MemberProgress{current.describeMemberProgress(&order, firstASN, federationPresence{})}}
+		assert.Equal(t, isFinishedWithCA, incomplete.IsFinished(), "state %s with a silent replica", expectedState)
+		assert.Equal(t, expectedState != api.MemberDone, incomplete.Progress[0].IsCAUnknown)
+		assert.NotEqual(t, api.ManualStoppedCA, incomplete.Progress[0].ManualCause)
 	}
 	assertState(api.MemberWaiting, false, false)
 
@@ -51,4 +57,12 @@ func TestMemberStateInAnOrderDoesNotDependOnThePresenceOfItsCA(t *testing.T) {
 	applyEntry(ledger.Entry{Kind: ledger.KindEmergencyFinished, Member: firstASN, ID: emergencyID})
 	assertState(api.MemberDone, true, true)
 	assert.Empty(t, describeProgress(false).ListManualMembers())
+}
+
+func TestPresenceIsCompleteOnlyIfEveryReplicaIsCovered(t *testing.T) {
+	createAnswer := func(names ...string) api.CAPresence { return api.CAPresence{CoveredReplicas: names} }
+	assert.True(t, mergePresence([]api.CAPresence{createAnswer("a"), createAnswer("b"), createAnswer("c")}).isComplete)
+	assert.False(t, mergePresence([]api.CAPresence{createAnswer("a"), createAnswer("b"), {}}).isComplete)
+	assert.True(t, mergePresence([]api.CAPresence{createAnswer("a", "c"), createAnswer("b"), {}}).isComplete)
+	assert.False(t, mergePresence([]api.CAPresence{createAnswer("a", "b"), createAnswer("b"), {}}).isComplete)
 }

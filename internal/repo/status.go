@@ -124,8 +124,8 @@ func (r *replica) monitorAlarms(ctx context.Context) error {
 		var failures []string
 		for _, id := range slices.Sorted(maps.Keys(r.transport.peers)) {
 			// Only the leader sends to every peer.
-			if err := r.transport.peers[id].lastError.Load(); err != nil && view.leaderID == r.id {
-				failures = append(failures, fmt.Sprintf("%s: %v", r.transport.getReplica(id).Name, *err))
+			if failure := r.transport.peers[id].failure.Load(); failure != nil && view.leaderID == r.id {
+				failures = append(failures, fmt.Sprintf("%s: %v", r.transport.getReplica(id).Name, failure.err))
 			}
 		}
 		r.process.Alarms.Set(wasLeaderless && !hasLeader(view), alarmNoQuorum, daemon.SeverityCritical, r.explainView(view))

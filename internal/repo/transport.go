@@ -40,7 +40,8 @@ type transport struct {
 	client   *httpapi.Client
 	replicas atomic.Pointer[[]ReplicaConfig]
 	// peers is keyed by Raft ID.
-	peers map[uint64]*peer
+	peers     map[uint64]*peer
+	createdAt time.Time
 }
 
 // peer has two queues, whose requests never share a connection, so that no heartbeat waits behind log data.
@@ -53,8 +54,14 @@ type peer struct {
 	pendingAppend atomic.Pointer[consensus.Message]
 	// received orders the peer's batches to this replica.
 	received batchOrder
-	// lastError is nil if the last request succeeded.
-	lastError atomic.Pointer[error]
+	// failure is nil if the last request succeeded.
+	failure atomic.Pointer[peerFailure]
+}
+
+// peerFailure has the latest error of consecutive failed requests, and the time of the first.
+type peerFailure struct {
+	err   error
+	since time.Time
 }
 
 func newTransport(owner *replica, replicas []ReplicaConfig) *transport {
@@ -65,7 +72,7 @@ func newTransport(owner *replica, replicas []ReplicaConfig) *transport {
 	}
 	client := newClient()
 	client.GetTransport().MaxIdleConnsPerHost = maxIdleConnectionCount
-	t := &transport{replica: owner, client: client, peers: map[uint64]*peer{}}
+	t := &transport{replica: owner, client: client, peers: map[uint64]*peer{}, createdAt: time.Now()}
 	t.replicas.Store(&replicas)
 	for index := range uint64(len(replicas)) {
 		if id := index + 1; id != owner.id {
@@ -230,9 +237,12 @@ func (t *transport) sendBatches(ctx context.Context, peerID uint64, queue chan *
 }
 
 func (t *transport) recordResult(ctx context.Context, peerID uint64, err error) {
+	failure := &t.peers[peerID].failure
 	if err == nil {
-		t.peers[peerID].lastError.Store(nil)
-	} else if t.peers[peerID].lastError.Swap(&err) == nil && ctx.Err() == nil {
+		failure.Store(nil)
+	} else if previous := failure.Load(); previous != nil {
+		failure.CompareAndSwap(previous, &peerFailure{err, previous.since})
+	} else if failure.CompareAndSwap(nil, &peerFailure{err, time.Now()}) && ctx.Err() == nil {
 		t.replica.process.Logger.Warn("replica unreachable", "replica", t.getReplica(peerID).Name, "error", err)
 	}
 }

@@ -231,7 +231,7 @@ func (a *Aggregator) addSummarizedReport(report api.RouterReport, summary answer
 	}
 	report.Answers = normalizeAnswers(report.Answers)
 	slices.Sort(report.DegradedASNs)
-	summary.through = min(summary.through, a.probeVersion)
+	summary.limitNumbers(a.probeVersion)
 	record.hasReported, record.lastReportAt = true, receivedAt
 	record.report, record.summary = report, summary
 	record.degradedSet = internASNs(report.DegradedASNs)
@@ -240,7 +240,8 @@ func (a *Aggregator) addSummarizedReport(report api.RouterReport, summary answer
 		record.updateSessions(&previous, a.cycle.SessionLinger())
 	}
 	a.isTopologyOutdated = a.isTopologyOutdated || hasNewSessions || !record.wasResponsive
-	a.areReportsOutdated = a.areReportsOutdated || previous.summary.through != summary.through || !hasSameContent(previous.report, report)
+	a.areReportsOutdated = a.areReportsOutdated || previous.summary.through != summary.through ||
+		!slices.Equal(previous.summary.zeros, summary.zeros) || !hasSameContent(previous.report, report)
 }
 
 func isSameReport(x, y *api.RouterReport) bool {

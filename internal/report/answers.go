@@ -7,13 +7,8 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// maxExceptionCount bounds the answers that a summary lists up to its watermark, and those that it lists beyond it.
+// maxExceptionCount bounds the answers that a summary lists up to its watermark, and those of emergencies that it lists beyond it.
 const maxExceptionCount = 256
-
-// maxRepeatCount bounds, apart from those, the answers of zero that ask for another probe round. A restarted router gives one for every
-// probe, and no gate starts its next probe round without it, so this is how many keys can finish per probe round. See
-// journal/continental.md.
-const maxRepeatCount = 1024
 
 // unansweredRouteCount marks, among the answers of a summary, a probe that the router has not answered.
 const unansweredRouteCount = -1
@@ -79,6 +74,8 @@ func findAnswer(answers []api.ProbeAnswer, probe api.Probe) (answer api.ProbeAns
 type answerSummary struct {
 	// through is a watermark: the router has passed each of its probes with at most this number, unless the report lists it.
 	through uint64
+	// zeros holds, sorted, its answers of zero to the later probes.
+	zeros []zeroAnswer
 	// listVersion is the number of the list of probes against which the cache has summarized.
 	listVersion uint64
 }
@@ -108,44 +105,49 @@ func (l *islandList) matchAnswers(answers []api.ProbeAnswer) func(index int) (ap
 	}
 }
 
-// summarizeAnswers replaces a router's normalized answers to the list's probes with a watermark and a list
-// whose length does not depend on the number of probes. If the list overflows, the remaining probes count as unanswered until earlier
-// ones have drained.
-func (l *islandList) summarizeAnswers(answers []api.ProbeAnswer) (through uint64, listed []api.ProbeAnswer) {
+// summarizeAnswers replaces a router's normalized answers to the list's probes with a summary, and a list whose length does not depend
+// on the number of probes. If that overflows, the remaining probes under whose keys the router has routes count as unanswered.
+func (l *islandList) summarizeAnswers(answers []api.ProbeAnswer) (summary answerSummary, listed []api.ProbeAnswer) {
 	probes, getAnswer := l.probes, l.matchAnswers(answers)
-	var coveredCount, exceptionCount, repeatCount int
+	var coveredCount, exceptionCount int
 	for index, probe := range probes {
 		answer, isAnswered := getAnswer(index)
 		if !hasPassed(probe.Probe, answer) {
-			if answer.RouteCount == 0 && repeatCount < maxRepeatCount {
-				repeatCount++
-			} else if len(listed)-repeatCount == maxExceptionCount {
+			if len(listed) == maxExceptionCount {
 				break
 			}
 			listed = append(listed, answer)
 		}
 		if isAnswered {
-			through, coveredCount, exceptionCount = probe.number, index+1, len(listed)
+			summary.through, coveredCount, exceptionCount = probe.number, index+1, len(listed)
 		}
 	}
 	listed = listed[:exceptionCount]
-	for _, isEmergency := range []bool{true, false} {
-		for index := coveredCount; index < len(probes); index++ {
-			if probes[index].Emergency != isEmergency || len(listed) == exceptionCount+maxExceptionCount {
-				continue
-			}
-			if answer, isAnswered := getAnswer(index); isAnswered && (isEmergency || answer.RouteCount == 0) {
-				listed = append(listed, answer)
-			}
+	for index := coveredCount; index < len(probes); index++ {
+		switch answer, isAnswered := getAnswer(index); {
+		case answer.RouteCount == 0:
+			summary.zeros = append(summary.zeros, newZeroAnswer(probes[index].number, answer.Quiescent))
+		case isAnswered && probes[index].Emergency && len(listed) < exceptionCount+maxExceptionCount:
+			listed = append(listed, answer)
 		}
 	}
-	return through, listed
+	summary.zeros = slices.Compact(summary.zeros)
+	return summary, listed
+}
+
+// findExplicitAnswer is getAnswer without the watermark.
+func (s *routerState) findExplicitAnswer(probe api.Probe, number uint64) (answer api.ProbeAnswer, isFound bool) {
+	answer, isFound = findAnswer(s.report.Answers, probe)
+	if zero, isZero := s.summary.findZero(number); isZero && !isFound {
+		answer.RouteCount, answer.Quiescent, isFound = 0, zero.isQuiescent(), true
+	}
+	return answer, isFound
 }
 
 // getAnswer returns the router's answer to a probe that is addressed to it under number.
 func (s *routerState) getAnswer(probe api.Probe, number uint64) api.ProbeAnswer {
-	answer, isListed := findAnswer(s.report.Answers, probe)
-	if !isListed && number <= s.summary.through {
+	answer, isFound := s.findExplicitAnswer(probe, number)
+	if !isFound && number <= s.summary.through {
 		answer.RouteCount, answer.Quiescent = 0, true
 	}
 	return answer

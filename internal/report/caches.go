@@ -22,6 +22,8 @@ type cacheRecord struct {
 	lastContactAt time.Time
 	// hasPush means that the cache receives probes at once.
 	hasPush bool
+	// address is the `host:port` of its TLS listener, or empty.
+	address string
 	// sessionCounts holds the number of standard RTR sessions from each address.
 	sessionCounts map[netip.Addr]int
 	// routers holds those whose reports it has forwarded. assignment is derived from them, or nil.
@@ -52,7 +54,7 @@ func (a *Aggregator) recordHeartbeat(cache identity.Identity, request *cacheRequ
 		caches[cache.Name] = &cacheRecord{routers: map[*routerRecord]struct{}{}}
 	}
 	record := caches[cache.Name]
-	record.lastContactAt, record.hasPush = now, request.HasPush
+	record.lastContactAt, record.hasPush, record.address = now, request.HasPush, request.Address
 	record.sessionCounts = make(map[netip.Addr]int, len(request.StandardClients))
 	for _, address := range request.StandardClients {
 		record.sessionCounts[address.WithZone("")]++

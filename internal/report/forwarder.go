@@ -1,8 +1,10 @@
 package report
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"net"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -14,6 +16,7 @@ import (
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/pace"
 	"pathseal.example/pathseal/internal/base/retry"
+	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -33,7 +36,9 @@ type ForwarderOptions struct {
 	OnAwaitedPosition func(model.Position)
 	// ListStandardClients, which may be nil, returns the source addresses of the cache's standard RTR sessions.
 	ListStandardClients func() []netip.Addr
-	Logger              *slog.Logger
+	// ListenAddress, which may be empty, is the `host:port` of the cache's TLS listener.
+	ListenAddress string
+	Logger        *slog.Logger
 }
 
 // Forwarder is a cache's side of reporting: it sends its routers' reports to the repository,
@@ -53,6 +58,8 @@ type Forwarder struct {
 
 	// hasDecodingFailed makes the next request ask for the whole list of probes.
 	hasDecodingFailed atomic.Bool
+	// localAddress is the source of the latest connection to a replica.
+	localAddress atomic.Pointer[net.Addr]
 }
 
 type forwardedReport struct {
@@ -66,8 +73,8 @@ type forwardedReport struct {
 	// detailsDigest is computeDetailsDigest, and areDetailsSent is isSent for the details, which outlast many reports.
 	detailsDigest  uint64
 	areDetailsSent bool
-	// through and listed are the summary of the answers against the list of summarizedAt.
-	through      uint64
+	// summary and listed stand for the answers to the list of summarizedAt.
+	summary      answerSummary
 	listed       []api.ProbeAnswer
 	summarizedAt *islandList
 }
@@ -105,7 +112,7 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 	if previous == nil || previous.isDisconnected || !hasSameContent(previous.report, entry.report) {
 		notify.Send(f.changed)
 	} else {
-		entry.through, entry.listed, entry.summarizedAt = previous.through, previous.listed, previous.summarizedAt
+		entry.summary, entry.listed, entry.summarizedAt = previous.summary, previous.listed, previous.summarizedAt
 	}
 	if previous != nil && f.emergencies.isAdvancedBy(&previous.report, &entry.report) {
 		f.pacer.Expedite()
@@ -164,7 +171,7 @@ func (f *Forwarder) computeDebounce() time.Duration {
 	count := 1 + len(known.probes)
 	debounce := min(time.Duration(count)*4*time.Millisecond, f.cycle.PollInterval(), maxPause)
 	if known.hasIslands() { // The size of a report then does not depend on the count.
-		debounce = min(debounce, 100*time.Millisecond+time.Duration(count)*300*time.Microsecond)
+		debounce = min(debounce, 100*time.Millisecond+time.Duration(count*(300+count))*time.Microsecond)
 	}
 	return debounce
 }
@@ -177,7 +184,7 @@ func (f *Forwarder) pollProbes(ctx context.Context) error {
 
 // sendReports sends one batch, even an empty one, and then waits until the next is due.
 func (f *Forwarder) sendReports(ctx context.Context) error {
-	request := cacheRequest{HasPush: f.options.Push}
+	request := cacheRequest{HasPush: f.options.Push, Address: f.getListenAddress()}
 	batch, known := f.collectBatch()
 	if known.hasIslands() {
 		request.SummarizedReports = batch
@@ -188,7 +195,7 @@ func (f *Forwarder) sendReports(ctx context.Context) error {
 		clients := f.options.ListStandardClients()
 		request.StandardClients = clients[:min(len(clients), maxStandardClientCount)]
 	}
-	if err := f.postRequest(ctx, pathSubmit, request, known); err != nil {
+	if err := f.postRequest(f.traceLocalAddress(ctx), pathSubmit, request, known); err != nil {
 		f.markAllUnsent()
 		return err
 	}
@@ -227,8 +234,8 @@ func (f *Forwarder) collectBatch() ([]packedReport, knownProbes) {
 			}
 			entry.areDetailsSent = true
 			packed := packReport(report)
-			packed.Through, packed.Age, packed.DetailsDigest = entry.through, age, entry.detailsDigest
-			packed.IsDisconnected = entry.isDisconnected
+			packed.Through, packed.Age, packed.DetailsDigest = entry.summary.through, age, entry.detailsDigest
+			packed.PackedZeros, packed.IsDisconnected = packZeroAnswers(entry.summary.zeros), entry.isDisconnected
 			batch = append(batch, packed)
 			byteCount += packed.computeSizeBound()
 		}
@@ -239,16 +246,19 @@ func (f *Forwarder) collectBatch() ([]packedReport, knownProbes) {
 // updateSummary reports whether the summary has changed.
 func (r *forwardedReport) updateSummary(known knownProbes) bool {
 	if !known.hasIslands() {
-		r.through, r.listed, r.summarizedAt = 0, r.report.Answers, nil
+		r.summary, r.listed, r.summarizedAt = answerSummary{}, r.report.Answers, nil
 		return false
 	}
 	list := known.getIslandList(r.reporterID)
 	if r.summarizedAt == list {
 		return false
 	}
-	through, listed := list.summarizeAnswers(r.report.Answers)
-	hasChanged := through > r.through || !slices.Equal(listed, r.listed)
-	r.through, r.listed, r.summarizedAt = through, listed, list
+	summary, listed := list.summarizeAnswers(r.report.Answers)
+	hasChanged := summary.through > r.summary.through || !slices.Equal(listed, r.listed)
+	for change := range sortedset.Diff(r.summary.zeros, summary.zeros, cmp.Compare) {
+		hasChanged = hasChanged || !change.Withdraw
+	}
+	r.summary, r.listed, r.summarizedAt = summary, listed, list
 	return hasChanged
 }
 

@@ -43,6 +43,12 @@ type gateEvaluation struct {
 	number     uint64
 	// awaited holds the routers whose answers the gate needs.
 	awaited routerSet
+	// skipsFailedRouters means that query.AllowsRetiredRoutes applies. remainders is then the result of findExplainedRemainders.
+	skipsFailedRouters bool
+	signerReachability reachability
+	remainders         map[*vertex]*api.Remainder
+	// earlier is what the earlier probe rounds leave to this one.
+	earlier probeRoundScope
 	// nameLimit bounds each list of routers in the evidence. With 0, only api.GateEvidence.IsOpen is exact.
 	nameLimit int
 	evidence  api.GateEvidence
@@ -67,15 +73,21 @@ func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, name
 		covered = e.resolveScope(routerID{caller.asn, query.Router}, nil)
 	}
 	indexes := e.appendIndexes(make([]*routerIndex, 0, 4), covered)
+	if e.lacksTunnelReport && e.evidence.NonReportingCount > 0 && query.Probe.ProbeRound != 0 {
+		e.evidence.TunnelWait = max(a.startedAt.Add(a.cycle.FreshnessLimit()).Sub(now), 0)
+	}
 	if !e.hasKnownSessions() {
+		e.skipsFailedRouters = e.skipsFailedRouters && query.Probe.ProbeRound == 0
 		e.addIndexes(indexes)
 		isPreviousProbeRoundComplete := e.registered == nil || !query.IsPreviousProbeRoundPartial
 		e.evidence.Quiescent = e.evidence.Quiescent && e.evidence.BlockingRouterCount == 0 && isPreviousProbeRoundComplete
 		return e.evidence
 	}
 	e.evidence.AllowsPartialProbeRound = true
+	e.loadProbeRound(indexes)
+	e.evidence.HasReleasedRouters = e.earlier.awaited != nil
 	unscoped := e
-	e.awaited = e.registered.probeRoundScope.awaited
+	e.awaited = e.earlier.awaited
 	e.addIndexes(indexes)
 	e.evidence.Quiescent = e.evidence.BlockingRouterCount == 0 && e.isLastProbeRound(indexes)
 	if e.evidence.BlockingRouterCount == 0 && !e.evidence.Quiescent && e.awaited != nil &&
@@ -101,12 +113,16 @@ func (s *snapshot) isFederationReporting() bool {
 // appendIndexes appends the routers that the gate covers, and adds to the evidence those that make their extent unknown.
 func (e *gateEvaluation) appendIndexes(indexes []*routerIndex, covered scope) []*routerIndex {
 	if covered.signer.name == "" || e.isWarmingUp {
-		for _, id := range e.nonReporting {
-			if !e.isExempt(id.computeReporterID()) {
+		for reporterID := range e.nonReportingIDs {
+			if !e.isExempt(reporterID) {
 				e.evidence.NonReportingCount++
 			}
 		}
 		return append(indexes, e.indexMembers(e.federation))
+	}
+	if e.query.AllowsRetiredRoutes {
+		e.signerReachability = e.findSignerReachability(covered)
+		e.skipsFailedRouters = e.signerReachability != reachabilityLost
 	}
 	awaitsSilent := e.query.Silent == api.SilentAwaited
 	signer := e.findEnrolledVertex(covered.signer)
@@ -161,11 +177,16 @@ func (e *gateEvaluation) addIndex(index *routerIndex) {
 	evidence.NetworkCount += index.counts.NetworkCount
 	evidence.ReportedNetworkCount += index.counts.ReportedNetworkCount
 	for _, group := range index.groups {
+		if group.reachability == reachabilityKilled && e.skipsFailedRouters {
+			continue
+		}
 		previousCount := evidence.BlockingRouterCount
-		if e.query.Probe.ProbeRound == 0 {
-			e.addViews(group)
-		} else {
+		if e.query.Probe.ProbeRound != 0 && e.isBehindFailure(group.reachability) {
+			e.addRoutersBehindFailure(group)
+		} else if e.query.Probe.ProbeRound != 0 {
 			e.addAnswers(group)
+		} else if !group.hasStandardView { // Such a router makes its island's extent unknown, so it gets the fixed wait.
+			e.addViews(group)
 		}
 		if count := evidence.BlockingRouterCount - previousCount; count > 0 && group.presence != presenceReporting {
 			evidence.SilentCount += count
@@ -184,6 +205,8 @@ func (e *gateEvaluation) addIndex(index *routerIndex) {
 func (e *gateEvaluation) isSkipped(key groupKey) bool {
 	switch {
 	case key.presence == presenceExempt:
+		return true
+	case e.isBehindFailure(key.reachability):
 		return true
 	case e.query.Silent == api.SilentAwaited:
 		return false
@@ -226,12 +249,14 @@ func (e *gateEvaluation) addAnswers(group *routerGroup) {
 	routers := index.byWatermark
 	behindCount := index.countBehind(e.number)
 	named, count := e.selectList(group)
-	unansweredCount, totals := behindCount, index.totals[behindCount]
+	zeros := index.zeros.getTotals(e.number)
+	unansweredCount, totals := behindCount-int(zeros.routerCount), index.totals[behindCount]
+	totals.sentCount -= zeros.sentCount
 	var dependentCount, routeCount, releasedCount int
 	if e.awaited != nil {
 		totals = outputTotals{}
 		for _, v := range routers[:behindCount] {
-			_, isListed := findAnswer(v.report.Answers, probe)
+			_, isListed := v.findExplicitAnswer(probe, e.number)
 			if e.awaited.containsRouter(v) {
 				totals = totals.addRouter(v)
 				if !isListed && e.nameLimit == 0 && !e.isSkipped(group.groupKey) {
@@ -242,14 +267,18 @@ func (e *gateEvaluation) addAnswers(group *routerGroup) {
 			}
 		}
 	}
-	isQuiescent, isRetaining := true, false
+	isQuiescent, isRetaining := zeros.quiescentCount == zeros.routerCount, false
 	for _, listed := range index.listed[getProbeID(probe)] {
 		v, answer := listed.router, listed.answer
-		if v.summary.through < e.number {
+		if _, isCounted := v.summary.findZero(e.number); v.summary.through < e.number && !isCounted {
 			unansweredCount--
 			if e.awaited.containsRouter(v) {
 				totals.sentCount -= v.getDetails().SentCount
 			}
+		}
+		if e.remainders[v] != nil {
+			e.skipFailedRouter(v)
+			continue
 		}
 		if answer.RouteCount == 0 {
 			isQuiescent = isQuiescent && answer.Quiescent
@@ -266,17 +295,21 @@ func (e *gateEvaluation) addAnswers(group *routerGroup) {
 			routeCount += answer.RouteCount
 			isRetaining = isRetaining || len(v.getDetails().RetainedPeerIDs) > 0
 		}
+		if e.nameLimit == 0 && !e.isSkipped(group.groupKey) {
+			*count++
+			return // The gate is closed, and the caller needs no more.
+		}
 		totals = totals.addRouter(v)
 		if len(*named) < e.nameLimit {
 			*named = append(*named, e.describeRouter(v))
 		}
 	}
-	for position := 0; position < behindCount && len(*named) < e.nameLimit; position++ {
-		if _, isListed := findAnswer(routers[position].report.Answers, probe); !isListed && e.awaited.containsRouter(routers[position]) {
+	*count += unansweredCount - releasedCount + dependentCount
+	for position := 0; position < behindCount && len(*named) < min(e.nameLimit, *count); position++ {
+		if _, isListed := routers[position].findExplicitAnswer(probe, e.number); !isListed && e.awaited.containsRouter(routers[position]) {
 			*named = append(*named, e.describeRouter(routers[position]))
 		}
 	}
-	*count += unansweredCount - releasedCount + dependentCount
 	if evidence := &e.evidence; !e.isSkipped(group.groupKey) {
 		evidence.AnsweredCount += len(routers) - unansweredCount
 		evidence.DependentCount += dependentCount

@@ -46,6 +46,7 @@ type modelLink struct {
 type modelSession struct {
 	link      *modelLink
 	hasFailed bool
+	failedAt  time.Time
 	// isVisible means that an end has reported the session, and that the report has had time to arrive.
 	isVisible bool
 }
@@ -79,6 +80,11 @@ type modelRouter struct {
 	firstCounts   map[uint64]int
 	lastReport    api.RouterReport
 	cache         *modelCache
+	// firstRemainders holds activityCount and the number of routes under the old key at each probe round's first remainder.
+	firstRemainders map[uint64][2]int
+	// pausedAt is zero while the router runs, and deferred holds what it does when it resumes.
+	pausedAt, resumedAt time.Time
+	deferred            []func()
 	// wasInIsland means that sessions have linked it to the signer at some time since the switch.
 	wasInIsland bool
 }
@@ -100,7 +106,8 @@ func (r *modelRouter) countOldRoutes() (count int) {
 }
 
 func (m *fabricModel) connectLink(link *modelLink) {
-	if link.session != nil && !link.session.hasFailed || link.ends[0].router.isDown || link.ends[1].router.isDown {
+	if link.session != nil && !link.session.hasFailed || link.ends[0].router.isDown || link.ends[1].router.isDown ||
+		link.ends[0].router.isPaused() || link.ends[1].router.isPaused() {
 		return
 	}
 	session := &modelSession{link: link}
@@ -140,10 +147,13 @@ func (m *fabricModel) failLink(link *modelLink, drawNotice func() (isGraceful bo
 	if session == nil || session.hasFailed {
 		return
 	}
-	session.hasFailed = true
+	session.hasFailed, session.failedAt = true, m.now
 	for _, end := range link.ends {
+		if m.hasHangs {
+			m.schedule(modelDetectionDelay, func() { m.sendReport(end.router, false) })
+		}
 		isGraceful, delay := drawNotice()
-		m.schedule(cmp.Or(m.failureDelay, delay), func() {
+		m.scheduleOn(end.router, cmp.Or(m.failureDelay, delay), func() {
 			if end.session == session {
 				end.hasTimedOut = !isGraceful && delay > 0
 				m.hasSessionTimedOut = m.hasSessionTimedOut || end.hasTimedOut
@@ -165,7 +175,7 @@ func (m *fabricModel) endSession(end *modelEnd, isGraceful bool) {
 	if !end.isRetaining {
 		end.received = nil
 	}
-	m.schedule(modelRestartTime, func() {
+	m.scheduleOn(end.router, modelRestartTime, func() {
 		if end.isRetaining && end.endedAt.Equal(endedAt) {
 			end.received, end.isRetaining = nil, false
 			m.advertiseRoute(end.router)
@@ -178,7 +188,7 @@ func (m *fabricModel) endSession(end *modelEnd, isGraceful bool) {
 func (m *fabricModel) stopRouter(router *modelRouter) {
 	router.isDown, m.hasRouterStopped = true, true
 	drawNotice := m.drawNotice
-	if m.random.IntN(3) == 0 {
+	if m.hasBFD || m.random.IntN(3) == 0 {
 		drawNotice = func() (bool, time.Duration) { return false, 1 + m.drawDuration(modelHoldTime-1) }
 	} else if !router.isCutOff {
 		m.closeCacheSession(router)
@@ -190,6 +200,10 @@ func (m *fabricModel) stopRouter(router *modelRouter) {
 		*end = modelEnd{router: router, peer: end.peer}
 	}
 	router.probes, router.activityCount, router.isPinned, router.firstCounts = nil, 0, false, map[uint64]int{}
+	router.firstRemainders, router.deferred = map[uint64][2]int{}, nil
+	if router.isPaused() {
+		router.pausedAt, router.resumedAt = time.Time{}, m.now
+	}
 }
 
 func (m *fabricModel) startRouter(router *modelRouter) {
@@ -200,6 +214,10 @@ func (m *fabricModel) startRouter(router *modelRouter) {
 	router.incarnation, router.sequence = m.random.Uint64(), 0
 	m.sendReport(router, true)
 	m.deliverProbes(router)
+	m.reconnectRouter(router)
+}
+
+func (m *fabricModel) reconnectRouter(router *modelRouter) {
 	for _, link := range m.links {
 		if link.session != nil && (link.ends[0].router == router || link.ends[1].router == router) {
 			m.schedule(m.drawDuration(5*time.Second), func() { m.connectLink(link) })
@@ -246,7 +264,7 @@ func (m *fabricModel) sendUpdate(end *modelEnd, route *modelRoute) {
 	}
 	end.lastArrival = m.now.Add(max(delay, end.lastArrival.Sub(m.now)))
 	m.inTransit[route] = struct{}{}
-	m.schedule(end.lastArrival.Sub(m.now), func() {
+	m.scheduleOn(receiver.router, end.lastArrival.Sub(m.now), func() {
 		delete(m.inTransit, route)
 		if session.hasFailed {
 			return
@@ -305,7 +323,7 @@ func (m *fabricModel) answerProbe(router *modelRouter, probe api.Probe) (answer 
 }
 
 func (m *fabricModel) buildReport(router *modelRouter) api.RouterReport {
-	details := &api.RouterDetails{}
+	details := &api.RouterDetails{AllowsRetiredRoutes: true}
 	report := api.RouterReport{
 		ASN: router.id.asn, Router: router.id.name, Incarnation: router.incarnation, Fresh: true, Details: details,
 		Position: model.Position{Epoch: testPosition.Epoch, Serial: 1},
@@ -314,7 +332,13 @@ func (m *fabricModel) buildReport(router *modelRouter) api.RouterReport {
 		report.Position = testPosition
 	}
 	for _, probe := range router.probes {
-		if answer, isReady := m.answerProbe(router, probe); isReady {
+		answer, isReady := m.answerProbe(router, probe)
+		if probe.AllowsRetiredRoutes && (!isReady || answer.RouteCount > 0) {
+			if remainder, hasRemainder := m.findRemainder(router, probe); hasRemainder {
+				details.Remainders, answer.RouteCount, isReady = append(details.Remainders, remainder), max(answer.RouteCount, 1), true
+			}
+		}
+		if isReady {
 			report.Answers = append(report.Answers, answer)
 		}
 	}
@@ -322,6 +346,9 @@ func (m *fabricModel) buildReport(router *modelRouter) api.RouterReport {
 		switch id := end.peer.router.getReporterID(); {
 		case end.session != nil:
 			details.PeerIDs, details.RelayFlags = append(details.PeerIDs, id), append(details.RelayFlags, 1)
+			if m.isUnresponsive(end) {
+				details.UnresponsivePeerIDs = append(details.UnresponsivePeerIDs, id)
+			}
 		case end.isRetaining:
 			details.RetainedPeerIDs = append(details.RetainedPeerIDs, id)
 		case m.now.Sub(end.endedAt) < modelCycle.SessionLinger():

@@ -27,10 +27,16 @@ const modelMessageDelay = 200 * time.Millisecond
 
 // TestIslandGatesOnModel runs the real aggregator, probe feed and summaries through a rollover, while sessions and routers fail
 // and return, reports are late, routers and caches are cut off, and the leader changes.
-// See checkSwitch and checkRevocation for the invariants.
+// See checkSwitch, checkRevocation and checkRetiredRoutes for the invariants.
 func TestIslandGatesOnModel(t *testing.T) {
+	t.Run("strict", func(t *testing.T) { checkGatesOnModel(t, false) })
+	t.Run("scheduled with hangs", func(t *testing.T) { checkGatesOnModel(t, true) })
+}
+
+func checkGatesOnModel(t *testing.T, allowsRetiredRoutes bool) {
 	var completeCount, strictCount int
 	forEachSeed(t, func(m *fabricModel) {
+		m.allowsRetiredRoutes, m.hasHangs = allowsRetiredRoutes, allowsRetiredRoutes
 		m.createFabric(3+m.random.IntN(*modelRouterCount-2), m.random.IntN(4) == 0)
 		for range m.random.IntN(14) {
 			delay := m.drawDuration(m.faultPeriod)
@@ -43,6 +49,11 @@ func TestIslandGatesOnModel(t *testing.T) {
 		completeCount += m.completeCount
 		strictCount += m.strictCount
 	})
+	if allowsRetiredRoutes {
+		t.Logf("checked %d drains, %d of them with retired routes", completeCount, strictCount)
+		require.Greater(t, strictCount, int(*modelScheduleCount/10))
+		return
+	}
 	t.Logf("checked %d complete drains, %d of them for doomed routes too", completeCount, strictCount)
 	require.Greater(t, strictCount, int(*modelScheduleCount/4))
 }
@@ -152,6 +163,8 @@ type fabricModel struct {
 	maxUpdateDelay, requestDelay, faultPeriod time.Duration
 	// failureDelay, unless it is 0, is when both ends notice the failure of a session.
 	failureDelay time.Duration
+	// hasHangs adds that fault, and the reports of unresponsive peers. With hasBFD, a router stops only with its host.
+	hasHangs, hasBFD, allowsRetiredRoutes bool
 
 	routers   []*modelRouter
 	links     []*modelLink
@@ -221,6 +234,7 @@ func (m *fabricModel) createFabric(routerCount int, hasForeignRouter bool) {
 func (m *fabricModel) addRouter() *modelRouter {
 	index := len(m.routers)
 	router := &modelRouter{id: routerID{testASN + uint32(index), fmt.Sprint("r", index)}, firstCounts: map[uint64]int{}}
+	router.firstRemainders = map[uint64][2]int{}
 	router.cache = &modelCache{identity: identity.Identity{ASN: router.id.asn}}
 	m.routers = append(m.routers, router)
 	m.sendMessage(func() { m.sendReport(router, true) })
@@ -255,6 +269,10 @@ func (m *fabricModel) injectFault(routers []*modelRouter, links []*modelLink) {
 func (m *fabricModel) injectRouterFault(routers []*modelRouter, links []*modelLink) {
 	router, link := routers[m.random.IntN(len(routers))], links[m.random.IntN(len(links))]
 	duration := m.drawDuration([]time.Duration{5 * time.Second, time.Minute, 10 * time.Minute}[m.random.IntN(3)])
+	if m.hasHangs && m.random.IntN(3) == 0 {
+		m.pauseRouter(router, duration)
+		return
+	}
 	switch choice := m.random.IntN(10); {
 	case choice > 7:
 		m.delayReports(router, duration)
@@ -298,7 +316,7 @@ func (m *fabricModel) electLeader() {
 }
 
 func (m *fabricModel) sendReport(router *modelRouter, isHeartbeat bool) {
-	if router.isDown || router.isCutOff || router.isForeign {
+	if router.isDown || router.isCutOff || router.isForeign || router.isPaused() {
 		return
 	}
 	router.hasNewKey = router.hasNewKey || isHeartbeat && !m.publishedAt.IsZero()
@@ -342,7 +360,8 @@ func (m *fabricModel) forwardReport(router *modelRouter) {
 	entry, version := cache.entry, cache.known.version
 	entry.updateSummary(cache.known)
 	entry.isSent = true
-	report, summary, age := entry.report, answerSummary{entry.through, version.Number}, m.now.Sub(entry.receivedAt)
+	report, summary, age := entry.report, entry.summary, m.now.Sub(entry.receivedAt)
+	summary.listVersion = version.Number
 	report.Answers = slices.Clone(entry.listed)
 	isDisconnected := entry.isDisconnected
 	cache.lastForwarding = m.now.Add(max(m.drawDuration(modelMessageDelay), cache.lastForwarding.Sub(m.now)))
@@ -398,7 +417,7 @@ func (m *fabricModel) pollProbes(router *modelRouter) {
 }
 
 func (m *fabricModel) deliverProbes(router *modelRouter) {
-	if !router.isDown && !router.isCutOff {
+	if !router.isDown && !router.isCutOff && !router.isPaused() {
 		router.probes = listPlainProbes(router.cache.known.getIslandList(router.getReporterID()).probes)
 		m.sendReport(router, false)
 	}
@@ -432,6 +451,7 @@ func (m *fabricModel) queryGate() {
 	if !m.switchedAt.IsZero() {
 		query, phaseStart = api.GateQuery{Router: "r0", Probe: m.probe, IsPreviousProbeRoundPartial: m.isPreviousProbeRoundPartial}, m.switchedAt
 	}
+	query.AllowsRetiredRoutes = m.allowsRetiredRoutes && !m.switchedAt.IsZero()
 	query.NeedsKnownExtent = (m.switchedAt.IsZero() || m.probe.PreviousProbeRound != 0) && m.now.Sub(phaseStart) < modelCycle.FreshnessLimit()
 	m.leader.SetProbes(testASN, []api.GateQuery{query}, m.now, m.now.Add(time.Hour))
 	evidence := m.leader.EvaluateGate(testASN, query, m.now)
@@ -440,6 +460,7 @@ func (m *fabricModel) queryGate() {
 		m.now.Sub(m.probeRoundStartedAt) > m.partialProbeRoundInterval+m.probeRoundStartedAt.Sub(m.switchedAt)/2
 	switch {
 	case !evidence.IsOpen(query) && !isPartialProbeRoundDue:
+	case m.switchedAt.IsZero() && m.routers[0].isPaused():
 	case m.switchedAt.IsZero():
 		m.checkSwitch()
 		m.switchedAt, m.origin, m.probe = m.now, &modelRoute{}, api.Probe{Key: testProbe.Key, ProbeRound: 1}
@@ -448,7 +469,10 @@ func (m *fabricModel) queryGate() {
 		m.advertiseRoute(m.routers[0])
 	case evidence.Quiescent:
 		m.isRevoked = true
-		if evidence.NonReportingCount+evidence.SkippedCount == 0 {
+		if m.allowsRetiredRoutes && (evidence.LeavesRetiredRoutes || evidence.NonReportingCount+evidence.SkippedCount == 0) {
+			m.check(evidence.NonReportingCount == 0, "a drain of unknown extent has skipped a failed router")
+			m.checkRetiredRoutes()
+		} else if evidence.NonReportingCount+evidence.SkippedCount == 0 {
 			m.checkRevocation()
 		} else {
 			m.check(m.now.Sub(m.switchedAt) >= modelCycle.FreshnessLimit(), "an unconfirmed drain ended before the fixed wait")

@@ -71,4 +71,7 @@ func TestNewLeaderEndsNoDrainAfterOneProbeRound(t *testing.T) {
 	f.gate.Probe.ProbeRound = 7
 	assert.Empty(t, f.runProbeRound("a b c d e"))
 	assert.Equal(t, "last", f.runProbeRound("a b c d e"))
+	assert.False(t, f.EvaluateGate(64501, f.gate, f.now).HasReleasedRouters)
+	f.runProbeRound("")
+	assert.True(t, f.EvaluateGate(64501, f.gate, f.now).HasReleasedRouters)
 }

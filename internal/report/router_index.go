@@ -45,9 +45,11 @@ func internASNs(asns []uint32) unique.Handle[string] {
 
 // groupKey holds the properties by which a gate treats routers alike.
 type groupKey struct {
-	presence    presence
-	isStale     bool
-	degradedSet unique.Handle[string]
+	presence        presence
+	isStale         bool
+	hasStandardView bool
+	degradedSet     unique.Handle[string]
+	reachability    reachability
 }
 
 // routerGroup indexes routers with one groupKey, so that those which hold a gate are a range of a sorted list.
@@ -67,6 +69,7 @@ type answerIndex struct {
 	totals      []outputTotals
 	// listed holds the answers that the reports list.
 	listed map[probeRoundID][]listedAnswer
+	zeros  zeroIndex
 }
 
 type outputTotals struct {
@@ -109,7 +112,7 @@ func (s *snapshot) buildIndex(vertices []*vertex, isIncluded func(*vertex) bool)
 		if !isIncluded(v) {
 			continue
 		}
-		key := groupKey{s.getPresence(v), v.hasReported && !v.report.Fresh, v.degradedSet}
+		key := groupKey{s.getPresence(v), v.hasReported && !v.report.Fresh, v.getDetails().HasStandardView, v.degradedSet, v.reachability}
 		group := groups[key]
 		if group == nil {
 			group = &routerGroup{groupKey: key}
@@ -177,13 +180,16 @@ func (g *routerGroup) indexAnswers() *answerIndex {
 	}
 	index := &answerIndex{
 		byWatermark: slices.Clone(g.byPosition), totals: make([]outputTotals, 1, 1+len(g.byPosition)), listed: map[probeRoundID][]listedAnswer{},
+		zeros: zeroIndex{},
 	}
 	slices.SortStableFunc(index.byWatermark, func(x, y *vertex) int { return cmp.Compare(x.summary.through, y.summary.through) })
 	for count, v := range index.byWatermark {
 		index.totals = append(index.totals, index.totals[count].addRouter(v))
+		index.zeros.addRouter(v)
 		for position := range v.report.Answers {
 			answer := &v.report.Answers[position]
-			index.listed[getAnswerID(answer)] = append(index.listed[getAnswerID(answer)], listedAnswer{v, answer})
+			id := getAnswerID(answer) // With one expression for the key, the append takes one lookup.
+			index.listed[id] = append(index.listed[id], listedAnswer{v, answer})
 		}
 	}
 	g.answers = index

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -54,34 +55,21 @@ func TestSummaryIsBoundedAndNeverChangesAnAnswer(t *testing.T) {
 			}
 		}
 		answers = normalizeAnswers(answers)
-		through, listed := newIslandList(probes).summarizeAnswers(answers)
-		repeats := slices.DeleteFunc(slices.Clone(listed), func(a api.ProbeAnswer) bool { return a.RouteCount != 0 || a.Quiescent })
-		require.LessOrEqual(t, len(listed)-len(repeats), 2*maxExceptionCount)
+		summary, listed := newIslandList(probes).summarizeAnswers(answers)
+		require.LessOrEqual(t, len(listed), 2*maxExceptionCount)
+		summary.zeros = testutil.Must(unpackZeroAnswers(packZeroAnswers(summary.zeros)))
 		report, err := unpackReport(packReport(api.RouterReport{Answers: listed}))
 		require.NoError(t, err)
-		state := routerState{report: api.RouterReport{Answers: normalizeAnswers(report.Answers)}, summary: answerSummary{through: through}}
+		state := routerState{report: api.RouterReport{Answers: normalizeAnswers(report.Answers)}, summary: summary}
 		for _, probe := range probes {
 			expected, _ := findAnswer(answers, probe.Probe)
 			actual := state.getAnswer(probe.Probe, probe.number)
-			if actual.RouteCount != unansweredRouteCount || exceptionCount <= maxExceptionCount || probe.Emergency {
+			if actual.RouteCount != unansweredRouteCount || expected.RouteCount == 0 || exceptionCount <= maxExceptionCount || probe.Emergency {
 				actual.Key = expected.Key
 				require.Equal(t, expected, actual)
 			}
 		}
 	}
-}
-
-func TestSummaryOfARestartedRouterLetsManyGatesStartTheirNextProbeRound(t *testing.T) {
-	var probes []addressedProbe
-	var answers []api.ProbeAnswer
-	for number := uint64(1); number <= MaxProbeCount; number++ {
-		probes = append(probes, addressedProbe{Probe: api.Probe{Key: testProbe.Key, ProbeRound: number, PreviousProbeRound: 1}, number: number})
-		answers = append(answers, api.ProbeAnswer{Key: testProbe.Key, ProbeRound: number})
-	}
-	through, listed := newIslandList(probes).summarizeAnswers(answers)
-	require.GreaterOrEqual(t, through, uint64(1024))
-	require.LessOrEqual(t, len(listed), maxRepeatCount+2*maxExceptionCount)
-	require.Equal(t, answers[:len(listed)], listed)
 }
 
 func TestEveryVersionOfTheProbesDecodes(t *testing.T) {

@@ -225,6 +225,8 @@ func (s *Server) dispatchRequest(request *http.Request, caller identity.Identity
 			return nil, err
 		}
 		return s.surveyRouters(request.Context(), caller.ASN, &input)
+	case path == pathCaches && caller.Role == identity.RoleCA:
+		return s.listFederationCaches(caller.ASN)
 	case (path == pathSubmit || path == pathProbes) && caller.Role == identity.RoleCache:
 		var input cacheRequest
 		if err := httpapi.ReadBoundedJSON(request, caller.ASN, maxMessageBytes, &input); err != nil {
@@ -252,13 +254,18 @@ func (s *Server) addReports(caller identity.Identity, request *cacheRequest) (in
 		return nil, httpapi.Errorf(http.StatusBadRequest, "request lists %d standard clients; the limit is %d",
 			count, maxStandardClientCount)
 	}
+	if length := len(request.Address); length > maxAddressLength {
+		return nil, httpapi.Errorf(http.StatusBadRequest, "address has %d bytes; the limit is %d", length, maxAddressLength)
+	}
 	batch := slices.Concat(request.Reports, request.SummarizedReports)
-	reports := make([]api.RouterReport, len(batch))
+	reports, zeros := make([]api.RouterReport, len(batch)), make([][]zeroAnswer, len(batch))
 	for index, packed := range batch {
 		if packed.ASN != caller.ASN && !caller.IsFederation() {
 			return nil, httpapi.Errorf(http.StatusForbidden, "%s may not report for AS%d", caller, packed.ASN)
 		}
-		reports[index], err = unpackReport(packed)
+		if reports[index], err = unpackReport(packed); err == nil {
+			zeros[index], err = unpackZeroAnswers(packed.PackedZeros)
+		}
 		if err != nil {
 			return nil, httpapi.Errorf(http.StatusBadRequest, "%v", err)
 		}
@@ -277,7 +284,7 @@ func (s *Server) addReports(caller identity.Identity, request *cacheRequest) (in
 			}
 			var summary answerSummary
 			if index >= len(request.Reports) && request.Known.Generation == s.history.version.Generation {
-				summary = answerSummary{through: batch[index].Through, listVersion: request.Known.Number}
+				summary = answerSummary{through: batch[index].Through, zeros: zeros[index], listVersion: request.Known.Number}
 			}
 			s.aggregator.addSummarizedReport(report, summary, now.Add(-min(max(batch[index].Age, 0), maxReportAge)))
 			if record := s.aggregator.routers[id]; record != nil {

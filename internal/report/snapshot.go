@@ -12,6 +12,8 @@ const (
 	topologyIntervalPerRouter = 25 * time.Microsecond
 	refreshIntervalPerRouter  = 5 * time.Microsecond
 	refreshIntervalPerAnswer  = 500 * time.Nanosecond
+	// zerosPerAnswer is how many of answerSummary.zeros cost as much as one listed answer.
+	zerosPerAnswer = 16
 	// maxSnapshotAge bounds how late a snapshot shows a timeout.
 	maxSnapshotAge = time.Second
 	// maxWarmUpTime is how long a new leader waits for the reports of routers outside the island, which may link themselves to it.
@@ -35,6 +37,8 @@ type island struct {
 	members, dormant *routerIndex
 	// degraded holds the awaitable routers without a role whose last report lists degraded networks.
 	degraded []*vertex
+	// hasStrictRouter means that one of its routers has not reported api.RouterDetails.AllowsRetiredRoutes.
+	hasStrictRouter bool
 	// nonMembers holds the enrolled vertices without roleMember.
 	nonMembers []*vertex
 	// origins holds its vertices by the ID that their island had in the previous snapshot. federationID stands for a new router.
@@ -102,7 +106,7 @@ func (s *snapshot) refreshReports(now time.Time) {
 		if v.role == roleNone && v.isAwaitable() && len(v.report.DegradedASNs) > 0 {
 			owner.degraded = append(owner.degraded, v)
 		}
-		interval += refreshIntervalPerRouter + time.Duration(len(v.report.Answers))*refreshIntervalPerAnswer
+		interval += refreshIntervalPerRouter + time.Duration(len(v.report.Answers)+len(v.summary.zeros)/zerosPerAnswer)*refreshIntervalPerAnswer
 	}
 	s.federation.members = nil
 	clear(s.signerIndexes)
@@ -138,6 +142,7 @@ func newSnapshot(t *topology) *snapshot {
 		owner := v.component.island
 		owner.vertices = append(owner.vertices, v)
 		owner.id = min(owner.id, v.record.reporterID)
+		owner.hasStrictRouter = owner.hasStrictRouter || !v.getDetails().AllowsRetiredRoutes
 		if v.role == roleMember {
 			v.record.memberSnapshotNumber = t.snapshotCount
 		} else if v.record.isEnrolled {

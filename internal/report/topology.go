@@ -45,6 +45,8 @@ type vertex struct {
 	isReset, hasTimedOut bool
 	hasForeignPeer       bool
 	role                 role
+	reachability         reachability
+	partition            partitionState
 	// claimants holds the reporting routers that list a session with it which it does not list.
 	claimants []*vertex
 	// cluster is nil for a responsive router.
@@ -77,8 +79,11 @@ type topology struct {
 	now      time.Time
 	vertices []vertex
 	byID     map[uint64]*vertex
-	// nonReportingIDs holds the reporter IDs of Aggregator.nonReporting.
+	// nonReportingIDs holds the reporter IDs of the routers whose views no report shows: those of Aggregator.nonReporting,
+	// and those that have reported a standard view.
 	nonReportingIDs map[uint64]bool
+	// lacksTunnelReport means that no drain waits for one of the former, although it may have reported to the previous leader.
+	lacksTunnelReport bool
 	// expiresAt is when time alone may have changed a role. awaitsReport means that a router may yet report the end of its session.
 	expiresAt    time.Time
 	awaitsReport bool
@@ -92,12 +97,20 @@ func (a *Aggregator) buildTopology(now time.Time) *topology {
 	}
 	for _, id := range a.nonReporting {
 		t.nonReportingIDs[id.computeReporterID()] = true
+		record := a.routers[id]
+		if record != nil { // Drains wait for it while its CA carries its reports.
+			record.isEnrolled = record.getDetails().HasStandardView && now.Sub(record.lastReportAt) <= a.cycle.FreshnessLimit()
+		}
+		t.lacksTunnelReport = t.lacksTunnelReport || record == nil || !record.isEnrolled
 	}
 	for index, record := range records {
+		if record.isEnrolled && record.getDetails().HasStandardView {
+			t.nonReportingIDs[record.reporterID] = true
+		}
 		v := &t.vertices[index]
 		*v = vertex{routerState: record.routerState, record: record, componentParent: v, clusterParent: v, siteParent: v}
 		v.isExempt, v.isOverdue = t.isExempt(record.reporterID), a.isHeartbeatOverdue(now.Sub(record.lastReportAt))
-		t.byID[record.reporterID] = v
+		v.partition.parent, t.byID[record.reporterID] = v, v
 	}
 	for _, step := range []func(*vertex){
 		t.checkLiveness, t.addToSite, t.checkSite, t.checkForeignPeers, t.joinCluster, t.addToCluster, t.markPeers,
@@ -107,6 +120,7 @@ func (a *Aggregator) buildTopology(now time.Time) *topology {
 			step(&t.vertices[index])
 		}
 	}
+	t.assignReachability()
 	return t
 }
 
@@ -193,7 +207,6 @@ func (t *topology) checkSite(v *vertex) {
 	root := findRoot(v, getSiteParent)
 	v.isSuspect = v.isSuspect || root.confirmedAt.Before(root.lostAt)
 	v.isResponsive = v.isReporting() && !v.isSuspect
-	v.record.wasResponsive = v.isResponsive
 }
 
 // checkForeignPeers updates hasForeignPeer. Only a responsive router can lose it, or gain it by the state of a peer.

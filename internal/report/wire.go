@@ -22,10 +22,11 @@ const (
 	pathProbes = "/v1/reports/probes"
 	pathGates  = "/v1/reports/gates"
 	pathSurvey = "/v1/reports/survey"
+	pathCaches = "/v1/reports/caches"
 )
 
 // Paths lists the paths that Server.Serve answers. All take POST.
-var Paths = []string{pathSubmit, pathProbes, pathGates, pathSurvey}
+var Paths = []string{pathSubmit, pathProbes, pathGates, pathSurvey, pathCaches}
 
 // NeedsCancellation reports whether a request for one of Paths must end with its caller. A survey probes routers while it runs.
 func NeedsCancellation(path string) bool { return path == pathSurvey }
@@ -53,6 +54,7 @@ const (
 	emergencyBit = 1 << iota
 	countOnlyBit
 	keepsSignaturesBit
+	allowsRetiredRoutesBit
 	probeBitLimit
 )
 
@@ -74,9 +76,10 @@ type cacheRequest struct {
 	AssignmentDigest uint64 `json:"assignment_digest,omitempty"`
 	// Pause is the first part of Wait, in which only an emergency ends the long-poll.
 	Pause time.Duration `json:"pause_ns,omitempty"`
-	// HasPush and StandardClients belong to pathSubmit, which is also the cache's heartbeat. See ForwarderOptions.
+	// HasPush, StandardClients and Address belong to pathSubmit, which is also the cache's heartbeat. See ForwarderOptions.
 	HasPush         bool         `json:"push,omitempty"`
 	StandardClients []netip.Addr `json:"standard_clients,omitempty"`
+	Address         string       `json:"address,omitempty"`
 }
 
 // probeResponse answers a cacheRequest. It has only Version if the cache is up to date.
@@ -109,8 +112,9 @@ type islandProbes struct {
 type packedReport struct {
 	api.RouterReport
 	PackedAnswers []byte `json:"packed_answers,omitempty"`
-	// Through and PackedUnanswered are set only in cacheRequest.SummarizedReports. See summarizeAnswers.
+	// Through, PackedZeros and PackedUnanswered are set only in cacheRequest.SummarizedReports. See summarizeAnswers.
 	Through          uint64 `json:"through,omitempty"`
+	PackedZeros      []byte `json:"packed_zeros,omitempty"`
 	PackedUnanswered []byte `json:"packed_unanswered,omitempty"`
 	// DetailsDigest is computeDetailsDigest. A summarized report omits Details if this leader has had them from the cache.
 	DetailsDigest uint64 `json:"details_digest,omitempty"`
@@ -242,11 +246,8 @@ func areDetailsWithinLimits(details *api.RouterDetails) bool {
 	}
 	return longestName <= api.MaxReportedPeerNameLength && len(details.StalledPeers) <= api.MaxStalledPeerCount &&
 		min(details.RoutesPerSecond, details.QueuedCount) >= 0 && details.HoldTime >= 0 && len(details.RelayFlags) <= len(details.PeerIDs) &&
-		countPeers(details) <= api.MaxReportedPeerCount && len(details.TimedOutPeerIDs) <= len(details.FormerPeerIDs)
-}
-
-func countPeers(details *api.RouterDetails) int {
-	return len(details.PeerIDs) + len(details.RetainedPeerIDs) + len(details.FormerPeerIDs)
+		details.CountPeers() <= api.MaxReportedPeerCount && len(details.TimedOutPeerIDs) <= len(details.FormerPeerIDs) &&
+		len(details.UnresponsivePeerIDs) <= len(details.PeerIDs)
 }
 
 func appendProbe(packed []byte, probe api.Probe) []byte {
@@ -254,7 +255,7 @@ func appendProbe(packed []byte, probe api.Probe) []byte {
 	packed = binary.BigEndian.AppendUint64(packed, probe.PreviousProbeRound)
 	packed = binary.BigEndian.AppendUint32(packed, probe.Key.ASN)
 	var flags byte
-	for index, isSet := range [...]bool{probe.Emergency, probe.CountOnly, probe.KeepsSignatures} {
+	for index, isSet := range [...]bool{probe.Emergency, probe.CountOnly, probe.KeepsSignatures, probe.AllowsRetiredRoutes} {
 		if isSet {
 			flags |= 1 << index
 		}
@@ -269,6 +270,7 @@ func unpackProbe(record []byte) (probe api.Probe, isValid bool) {
 		PreviousProbeRound: binary.BigEndian.Uint64(record[8:]),
 		Key:                model.KeyID{ASN: binary.BigEndian.Uint32(record[16:]), SKI: model.SKI(record[20:])},
 		Emergency:          flags&emergencyBit != 0, CountOnly: flags&countOnlyBit != 0, KeepsSignatures: flags&keepsSignaturesBit != 0,
+		AllowsRetiredRoutes: flags&allowsRetiredRoutesBit != 0,
 	}, flags < probeBitLimit
 }
 
@@ -305,9 +307,10 @@ func unpackRecords[T any](field string, data []byte, recordSize int, unpack func
 
 // computeSizeBound returns an upper bound of the report's size in JSON.
 func (r packedReport) computeSizeBound() int {
-	size := 460 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers) + 2*len(r.PackedUnanswered)
+	size := 480 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*(len(r.PackedAnswers)+len(r.PackedUnanswered)+len(r.PackedZeros))
 	if r.Details != nil {
-		size += (3+len(r.Details.StalledPeers))*(100+6*api.MaxReportedPeerNameLength) + 23*(countPeers(r.Details)+len(r.Details.TimedOutPeerIDs))
+		size += (3+len(r.Details.StalledPeers))*(100+6*api.MaxReportedPeerNameLength) +
+			23*(r.Details.CountPeers()+len(r.Details.TimedOutPeerIDs)+len(r.Details.UnresponsivePeerIDs))
 	}
 	return size
 }

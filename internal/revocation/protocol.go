@@ -99,4 +99,6 @@ type Page struct {
 	HasMore bool   `json:"has_more,omitempty"`
 	// Position is the replica's, or zero if it has no leader and so may be cut off from the others.
 	Position model.Position `json:"position,omitzero"`
+	// Time is the repository's, on which the times of records count.
+	Time time.Time `json:"time"`
 }

@@ -3,6 +3,7 @@ package router
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 
 	"pathseal.example/pathseal/internal/node/config"
@@ -30,6 +31,7 @@ func (c *Config) validateCAs() error {
 func newCADialer(process *daemon.Daemon, settings *Config) *reverse.Dialer {
 	return reverse.NewDialer(reverse.DialerOptions{
 		Credentials: process.Credentials, Handler: process.Mux, Logger: process.Logger, Cycle: settings.Cycle.Duration(),
+		DataDirectory: reverse.LoadInstance(filepath.Join(settings.DataDirectory.String(), "directory-id.v1")),
 		ObserveOutages: func(err error) {
 			process.Alarms.Set(err != nil, alarmCAUnreachable, daemon.SeverityWarning,
 				"these CAs cannot deliver or stop this router's keys: "+strings.ReplaceAll(fmt.Sprint(err), "\n", "; "))

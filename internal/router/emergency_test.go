@@ -197,3 +197,36 @@ func TestEmergencyDoesNotPauseTheSigningOfUnsignedRoutes(t *testing.T) {
 	signed.waitForRoutes(1, newKey)
 	assert.Less(t, time.Since(startTime), 20*time.Second, "the pause lasts 30 s")
 }
+
+func TestEmergencyThatWaitsAfterItsFirstProbeRoundEndsThePause(t *testing.T) {
+	h := newHarness(t, 10*time.Minute)
+	newKey := newTestKey(t, routerASN)
+	upstream, signed, _ := h.startFabric()
+	h.publishKeys(h.originKey, h.upstreamKey, h.key, newKey)
+	upstream.announceRoutes(0, 1, h.upstreamKey)
+	signed.waitForRoutes(1, h.key)
+	h.probeKey(h.originKey, true)
+	h.deliverKey(newKey)
+	startTime := time.Now()
+	h.cache.SetProbes([]api.Probe{{Key: h.originKey.getID(), ProbeRound: 2, PreviousProbeRound: 1, Emergency: true}})
+	signed.waitForRoutes(1, newKey)
+	assert.Less(t, time.Since(startTime), 20*time.Second, "the pause lasts 30 s")
+}
+
+func TestKeyWithoutProgressPostponesNoResignWhileOthersArrive(t *testing.T) {
+	h := newHarness(t, 10*time.Minute)
+	newKey := newTestKey(t, routerASN)
+	upstream, signed, _ := h.startFabric()
+	h.publishKeys(h.originKey, h.upstreamKey, h.key, newKey)
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(1, 2, h.upstreamKey)
+	signed.waitForRoutes(2, h.key)
+	h.probeKey(h.originKey, false)
+	h.deliverKey(newKey)
+	startTime := time.Now()
+	waitForValue(t, "key of the held route", newKey.ski, func() model.SKI {
+		upstream.announceRoutes(1, 2, h.upstreamKey)
+		return signed.getRoute(0).ski
+	})
+	assert.Less(t, time.Since(startTime), 20*time.Second, "a postponement lasts 30 s")
+}

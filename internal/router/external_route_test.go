@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
@@ -45,6 +46,27 @@ func TestBetterIBGPRouteDoesNotWithdrawASignedRouteAtOnce(t *testing.T) {
 	border.announceRoutes(0, 2, h.originKey)
 	third.waitForRoutes(2, nil)
 	h.publishKeys(h.originKey, h.key)
+	third.waitForRoutes(0, nil)
+}
+
+func TestUnsignedIBGPRouteDoesNotWithdrawADowngradedRouteAtOnce(t *testing.T) {
+	h := newHarness(t, 20*time.Second)
+	h.configureTwoPeers(routerASN, RoleInternal)
+	h.config.Peers[0].Role = RoleProvider
+	h.peerFeatures = bgp.FeatureReplacementQuery
+	upstream, _, _ := h.startFabric()
+	border, third := h.connectTwoPeers(routerASN)
+	queries := third.collectQueries(bgp.SubtypeReplacementQuery)
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	third.waitForRoutes(1, h.upstreamKey)
+	upstream.announceStripped(0, 1, h.originKey, h.upstreamKey)
+	third.waitForRoutes(1, nil)
+
+	border.announceStripped(0, 1, h.originKey)
+	waitForValue(t, "query or withdrawal", true, func() bool { return len(queries) > 0 || readField(third, &third.withdrawalCount) > 0 })
+	require.Zero(t, readField(third, &third.withdrawalCount))
+	query := <-queries
+	third.send(query.AppendMessages(nil, bgp.SubtypeReplacementAnswer))
 	third.waitForRoutes(0, nil)
 }
 
@@ -168,18 +190,19 @@ func TestRouterConfirmsOnlyTheReplacementsThatItHas(t *testing.T) {
 	upstream, _, _ := h.startFabric()
 	asker, border := h.connectTwoPeers(routerASN)
 	answers := asker.collectQueries(bgp.SubtypeReplacementAnswer)
-	asker.announceStripped(0, 6, h.originKey, h.upstreamKey)
+	asker.announceStripped(0, 7, h.originKey, h.upstreamKey)
 	border.announceRoutes(1, 2, h.originKey)
 	border.announceRoutes(2, 3, newTestKey(t, originASN))
 	border.announceStripped(3, 4, h.originKey)
 	upstream.announceRoutes(4, 5, h.upstreamKey)
-	h.waitForReceived(api.ReceivedCounts{Valid: 2, Unsigned: 7, Pending: 1})
+	upstream.announceUnsigned(6, 7)
+	h.waitForReceived(api.ReceivedCounts{Valid: 2, Unsigned: 9, Pending: 1})
 
-	// An unsigned route counts only if it is the one that the asker has selected.
-	for originatorID, numbers := range map[uint32][]int{border.getRouterID(): {1, 3, 4}, 1: {1, 4}} {
+	// An unsigned iBGP route counts only if it is the one that the asker has selected.
+	for originatorID, numbers := range map[uint32][]int{border.getRouterID(): {1, 3, 4, 6}, 1: {1, 4, 6}} {
 		query := bgp.ReplacementQuery{OriginatorID: originatorID}
 		var expected []bgp.Prefix
-		for number := range 6 {
+		for number := range 7 {
 			query.Prefixes = append(query.Prefixes, makePrefix(number))
 			if slices.Contains(numbers, number) {
 				expected = append(expected, makePrefix(number))

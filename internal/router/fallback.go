@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -33,9 +32,9 @@ type peerFallback struct {
 	requiresBGPsec atomic.Bool
 	// unknownKey is the key that has caused the fallback, or nil while there is none.
 	unknownKey atomic.Pointer[model.KeyID]
-	// machine and the two flags, which describe the latest session, belong to runFallback.
-	machine                            fallback.Peer
-	hasGracefulRestart, isPathsealPeer bool
+	// machine and the flags, which describe the latest session, belong to runFallback.
+	machine                                         fallback.Peer
+	hasGracefulRestart, isPathsealPeer, isRelayPeer bool
 	// stalls belongs to refreshStalledPeers.
 	stalls fallback.StallDetector
 }
@@ -111,16 +110,24 @@ func (p *peer) advanceFallback(isStale bool, current *view.View, unknownKeys []m
 	if established := p.getLink(); established != nil {
 		state.hasGracefulRestart = established.session.Remote.GracefulRestart
 		state.isPathsealPeer = established.session.Features.Has(bgp.FeatureMissingKeys)
+		state.isRelayPeer = established.session.Features.Has(bgp.FeatureRelay)
 	}
 	// The fallback must not readmit the routes under a key that may have been revoked.
 	causeIndex := slices.IndexFunc(unknownKeys, func(id model.KeyID) bool { return current.GetWithdrawalCause(id) != view.PossiblyRevoked })
 	importPolicy := p.receiver.GetImport()
-	decision := state.machine.Advance(fallback.Observation{
+	observed := fallback.Observation{
 		Now: clock.Now(), IsStale: isStale, HasUnknownKey: len(unknownKeys) > 0,
-		ReadAt: cmp.Or(current, &view.View{}).ReadAt, IsPathsealPeer: state.isPathsealPeer && current != nil,
 		CanRestart: (causeIndex >= 0 || state.isActive()) && state.hasGracefulRestart && !state.requiresBGPsec.Load() &&
 			importPolicy != nil && !importPolicy.MayRejectUnsigned(),
-	})
+	}
+	if current != nil {
+		observed.ReadAt, observed.Position, observed.IsPathsealPeer = current.ReadAt, current.Position, state.isPathsealPeer
+	}
+	if observed.HasUnknownKey {
+		observed.HasResponsiveCache = p.router.viewClient.HasResponsiveCache()
+		observed.IsLevelWithPeer = state.isRelayPeer && p.router.relay.GetPeerPosition().Compare(observed.Position) <= 0
+	}
+	decision := state.machine.Advance(observed)
 	switch {
 	case decision.DeclinesBGPsec == state.isActive():
 	case decision.DeclinesBGPsec:

@@ -86,17 +86,19 @@ type harness struct {
 	// editCapabilities, unless it is nil, changes the capabilities of the peers that connect next.
 	editCapabilities func(*bgp.Capabilities)
 
-	t                           *testing.T
-	config                      Config
-	configPath                  string
-	federation                  *identitytest.Federation
-	cache                       *rtrtest.Cache
-	replica                     *identity.Credentials
-	operator, ca                *httpapi.Client
-	serial                      uint64
-	roas                        []roa.Payload
-	aspas                       []aspa.Record
-	retiredKeys                 []rtr.RetiredKey
+	t            testing.TB
+	config       Config
+	configPath   string
+	federation   *identitytest.Federation
+	cache        *rtrtest.Cache
+	replica      *identity.Credentials
+	operator, ca *httpapi.Client
+	serial       uint64
+	roas         []roa.Payload
+	aspas        []aspa.Record
+	retiredKeys  []rtr.RetiredKey
+	// repositoryClockOffset is the repository's time minus the router's. It is set before the router starts.
+	repositoryClockOffset       time.Duration
 	lostKeys                    []*testKey
 	originKey, upstreamKey, key *testKey
 	stop                        func()
@@ -113,7 +115,7 @@ func newHarness(t *testing.T, cycle time.Duration) *harness {
 }
 
 // newAdditionalHarness is newHarness for a test that has already called t.Parallel.
-func newAdditionalHarness(t *testing.T, cycle time.Duration) *harness {
+func newAdditionalHarness(t testing.TB, cycle time.Duration) *harness {
 	federation := identitytest.NewFederation(t)
 	directory := t.TempDir()
 	h := &harness{
@@ -126,6 +128,7 @@ func newAdditionalHarness(t *testing.T, cycle time.Duration) *harness {
 	var err error
 	h.cache, err = rtrtest.StartCache(rtr.ServerOptions{
 		Cycle: cycle, Credentials: federation.IssueCredentials(routerASN, identity.RoleCache, "cache"),
+		GetRepositoryTime: h.getRepositoryTime,
 		OnReport: func(report api.RouterReport) {
 			h.mutex.Lock()
 			defer h.mutex.Unlock()
@@ -217,7 +220,7 @@ func (h *harness) postRequest(client *httpapi.Client, path string, input any) er
 }
 
 func (h *harness) createActivation(key *testKey) api.KeyActivation {
-	activation := api.KeyActivation{PrivateKey: key.der, Lease: api.Lease{ASN: routerASN, LeaseID: api.LeaseID{Epoch: 1, Counter: 1}}}
+	activation := api.KeyActivation{PrivateKey: key.der, Lease: api.Lease{ASN: h.config.ASN, LeaseID: api.LeaseID{Epoch: 1, Counter: 1}}}
 	require.NoError(h.t, activation.Lease.Sign(h.replica))
 	return activation
 }

@@ -21,6 +21,7 @@ func (r *router) registerKeyAPI() {
 	handleGet(r, api.PathSigningKey, r.getSigningKeyStatus)
 	httpapi.HandleJSON(mux, "POST "+api.PathSigningKey, authorities, r.activateKey)
 	httpapi.HandleJSON(mux, "POST "+api.PathSigningKeyStop, authorities, r.stopKeys)
+	r.cacheTunnel.RegisterRoutes(mux, r.viewClient.NeedsTunnel)
 	httpapi.HandleQuery(mux, "GET "+api.PathKeyUsage, httpapi.AllowRead, r.getKeyUsage)
 }
 
@@ -31,7 +32,9 @@ func (r *router) getSigningKeyStatus() api.SigningKeyStatus {
 	if r.viewClient.HasSettledRevocation(model.KeyID{ASN: r.config.ASN, SKI: ski}, view.ReadClocks()) {
 		r.signing.signer.RecordSuspectedKeys([]model.SKI{ski})
 	}
-	return r.signing.signer.GetStatus()
+	status := r.signing.signer.GetStatus()
+	status.NeedsCacheTunnel = r.viewClient.NeedsTunnel()
+	return status
 }
 
 // checkKeyRequest verifies a lease. The signer decides whether it is recent enough.
@@ -68,7 +71,7 @@ func (r *router) activateKey(request *http.Request, activation api.KeyActivation
 	}
 	r.applyKeyChange()
 	r.logger.Info("signing key delivered", "ski", key.SKI, "by", httpapi.GetCaller(request))
-	return r.signing.signer.GetStatus(), nil
+	return r.getSigningKeyStatus(), nil
 }
 
 func (r *router) stopKeys(request *http.Request, stop api.SigningKeyStop) (status api.SigningKeyStatus, err error) {

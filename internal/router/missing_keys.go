@@ -96,6 +96,11 @@ func (l *link) receiveMissingKeys(body []byte) error {
 	}
 	l.missingKeys.hasFirstList = l.missingKeys.hasFirstList || len(body) == 0
 	notify.Send(l.missingKeys.changed)
+	r := l.peer.router
+	current := r.views.getAppliedSnapshot().view
+	if slices.ContainsFunc(fallback.ListAddedKeys(body), func(id model.KeyID) bool { return len(current.FindKeys(id)) > 0 }) {
+		r.viewClient.NotePeerRevocation()
+	}
 	return nil
 }
 
@@ -121,7 +126,9 @@ func (l *link) exchangeMissingKeys() {
 			delay = min(cmp.Or(max(freshTime, 0), r.cycle.RefreshTimeout()), delay)
 		}
 		if isOutdated := freshTime <= 0 || len(rejected) > 0; isOutdated != wasOutdated || !slices.Equal(rejected, applied) {
-			l.sender.SetViewOutdated(isOutdated)
+			if l.session.Encoding.PathKeys {
+				l.sender.SetViewOutdated(isOutdated)
+			}
 			l.sender.SetRejectedKeys(rejected)
 			applied, wasOutdated = rejected, isOutdated
 			changed, delay = nil, r.cycle.RefreshTimeout()/missingKeyChangesPerTimeout

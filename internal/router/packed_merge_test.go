@@ -92,6 +92,7 @@ func TestStoredRoutesKeepTheirAttestationsAfterAnIncorrectOne(t *testing.T) {
 	// A correct attestation replaces only those of the members that it selects.
 	upstream.sendAndWait(h.attestMember(origin, 5, makeBitmap(3, 6)).encode(false, 0))
 	downstream.waitForAnnouncements(5)
+	h.waitForEmptyQueues() // The refresh would send a prefix that is still being written in an announcement of its own.
 	downstream.sendAndWait(routeRefresh)
 	downstream.waitForAnnouncements(7)
 	downstream.waitForPacked(5, h.originKey, h.upstreamKey, h.key)

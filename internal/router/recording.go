@@ -42,6 +42,14 @@ func (r *router) startRecording() error {
 	return nil
 }
 
+// newEventRecorder returns egress.Options.RecordEvent.
+func (r *router) newEventRecorder() func(*rib.Tx, transition.Kind, transition.Event) {
+	if r.config.Transitions.File == "" {
+		return nil
+	}
+	return r.recorder.RecordAuditedEvent
+}
+
 func (r *router) recordAllPrefixes() error {
 	if err := durable.WriteFile(r.getRecordAllPath(), nil, 0o644); err != nil {
 		return err

@@ -11,6 +11,8 @@ import (
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
+func (h *harness) getRepositoryTime() time.Time { return time.Now().Add(h.repositoryClockOffset) }
+
 // addRevocations gives data the records of a repository that revokes each key which it withdraws. Those of h.retiredKeys
 // are scheduled. A key that leaves that list gets an emergency's, and a key of h.lostKeys none.
 func (h *harness) addRevocations(data *rtr.Data) {
@@ -32,7 +34,7 @@ func (h *harness) addRevocations(data *rtr.Data) {
 	}
 	for _, key := range withdrawn {
 		if isRetired(key) {
-			addRecord(key, revocation.CauseScheduled, time.Now())
+			addRecord(key, revocation.CauseScheduled, h.getRepositoryTime())
 		} else {
 			addRecord(key, revocation.CauseEmergency, time.Now())
 		}

@@ -26,7 +26,10 @@ func (s *validationSnapshot) deriveRetired(next *view.View, now view.Instant) ma
 	}
 	retired := map[model.KeyID]time.Duration{}
 	for id, deadline := range s.retired {
-		if deadline > now.Boot && isRetired(next, id) {
+		// A holder can return an earlier time than a recovered repository has given the revocation.
+		previousTime, _ := s.view.FindRetiredKey(id)
+		nextTime, _ := next.FindRetiredKey(id)
+		if deadline -= max(previousTime.Sub(nextTime), 0); deadline > now.Boot && isRetired(next, id) {
 			retired[id] = deadline
 		}
 	}
@@ -38,11 +41,12 @@ func (s *validationSnapshot) deriveRetired(next *view.View, now view.Instant) ma
 	for change := range sortedset.Diff(cmp.Or(s.view, &view.View{}).RetiredKeys, next.RetiredKeys, compareIDs) {
 		ids = append(ids, change.Item.KeyID)
 	}
+	repositoryTime := next.RepositoryClock.GetTime(now.Boot, now.Wall)
 	for _, id := range ids {
-		wallTime, _ := next.FindRetiredKey(id)
-		revokedAt := now.Boot - max(now.Wall.Sub(wallTime), 0)
-		if len(s.view.FindKeys(id)) > 0 {
-			revokedAt = max(revokedAt, s.view.ReadAt) // The revocation followed that read, whatever the wall clocks say.
+		revocationTime, _ := next.FindRetiredKey(id)
+		revokedAt := now.Boot - max(repositoryTime.Sub(revocationTime), 0)
+		if !next.RepositoryClock.IsSet() && len(s.view.FindKeys(id)) > 0 {
+			revokedAt = max(revokedAt, s.view.ReadAt) // No cache has stated the time, and the local clock may be wrong.
 		}
 		if deadline := revokedAt + s.cycle.RetiredKeyTimeout(); deadline > now.Boot && isRetired(next, id) && !isRetired(s.view, id) {
 			retired[id] = deadline

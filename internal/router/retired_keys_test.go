@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/view"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
@@ -153,6 +155,42 @@ func TestRouterThatLearnsOfARetirementTooLateKeepsNoRoute(t *testing.T) {
 	time.Sleep(cycle.FreshnessLimit())
 	h.retireOriginKey(revokedAt)
 	assert.Zero(t, h.getStatus().Routes.Best)
+}
+
+// The router's previous view is fresh and has the key, as after a rollback of the repository.
+func TestRetirementCountsOnTheRepositorysClock(t *testing.T) {
+	for _, clockOffset := range []time.Duration{-5 * time.Hour, 0, 5 * time.Hour} {
+		for age, expected := range map[time.Duration]api.ReceivedCounts{85 * time.Minute: {Retired: 5}, 95 * time.Minute: {Invalid: 5}} {
+			t.Run(fmt.Sprint("offset ", clockOffset, " age ", age), func(t *testing.T) {
+				h := newHarness(t, time.Hour)
+				h.repositoryClockOffset = clockOffset
+				upstream, signed, _ := h.startRetirementFabric()
+				upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
+				signed.waitForRoutes(5, h.key)
+				h.retireOriginKey(h.getRepositoryTime().Add(-age))
+				assert.Equal(t, expected, h.getReceived())
+			})
+		}
+	}
+}
+
+func TestEarlierVersionOfARecordEndsTheRetirement(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	upstream, signed, _ := h.startRetirementFabric()
+	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(5, h.key)
+	h.retireOriginKey(time.Now())
+	h.retireOriginKey(time.Now().Add(-85 * time.Minute))
+	require.Equal(t, api.ReceivedCounts{Retired: 5}, h.getReceived())
+	h.retireOriginKey(time.Now().Add(-95 * time.Minute))
+	assert.Equal(t, api.ReceivedCounts{Invalid: 5}, h.getReceived())
+}
+
+func TestRetirementWithoutTheRepositorysClockCountsFromThePreviousRead(t *testing.T) {
+	id, now := model.KeyID{ASN: originASN}, view.Instant{Boot: 10 * time.Hour, Wall: time.Now()}
+	previous := validationSnapshot{cycle: model.Cycle(time.Hour), view: &view.View{ReadAt: now.Boot, Keys: []view.Key{{KeyID: id}}}}
+	next := &view.View{KeysVersion: 1, RetiredKeys: []rtr.RetiredKey{{KeyID: id, RevokedAt: now.Wall.Add(-5 * time.Hour)}}}
+	assert.Equal(t, map[model.KeyID]time.Duration{id: now.Boot + 90*time.Minute}, previous.deriveRetired(next, now))
 }
 
 func TestEmergencyMakesARetiredKeyACompromisedOne(t *testing.T) {

@@ -33,7 +33,7 @@ func (w *revalidation) listSteps(receivers []*ingress.Receiver) (steps []ingress
 	steps = appendKeyStep(steps, transition.CauseKeyRemoved, w.removed, func(_ *rib.ReadTx, _ rib.Index, route rib.Route) bool {
 		return route.State == model.RoutePending
 	})
-	steps = appendKeyStep(steps, transition.CauseKeyAdded, w.added, func(_ *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+	steps = appendKeyStep(steps, transition.CauseKeyAdded, addAbbreviations(w.added), func(_ *rib.ReadTx, _ rib.Index, route rib.Route) bool {
 		return route.State == model.RoutePending || route.State == model.RouteInvalid
 	})
 	steps = append(steps, ingress.RevalidationStep{

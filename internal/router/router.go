@@ -25,6 +25,7 @@ import (
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/cachetunnel"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -42,12 +43,13 @@ import (
 )
 
 // signals wake the router's goroutines through notify.Send.
-type signals struct{ session, established, monitor, report, reported, drain, fallback chan struct{} }
+type signals struct{ session, established, monitor, report, reported, drain, fallback, liveness chan struct{} }
 
 func newSignals() signals {
 	create := func() chan struct{} { return make(chan struct{}, 1) }
 	return signals{
 		session: create(), established: create(), monitor: create(), report: create(), reported: create(), drain: create(), fallback: create(),
+		liveness: create(),
 	}
 }
 
@@ -68,6 +70,7 @@ type router struct {
 	viewClient      *view.Client
 	relay           *tunnel.Service
 	caDialer        *reverse.Dialer
+	cacheTunnel     *cachetunnel.Endpoint
 	stations        *station.Monitor
 	views           *viewApplier
 	signing         *signingController
@@ -92,6 +95,8 @@ type router struct {
 	advertising   chan struct{}
 	endOfRIBGates endOfRIBGates
 	signals       signals
+	// keyCommunitySemaphore lets one session at a time search the table for the routes that need key communities.
+	keyCommunitySemaphore chan struct{}
 
 	// lifetime ends when the router starts to stop.
 	lifetime context.Context
@@ -139,7 +144,7 @@ func Run(ctx context.Context, configPath string) error {
 		return nil
 	})
 	if loaded.BGPsec {
-		tasks = append(tasks, r.sendReports, r.answerProbes, r.runFallback, r.refreshStalledPeers)
+		tasks = append(tasks, r.sendReports, r.answerProbes, r.runFallback, r.refreshStalledPeers, r.monitorPeers)
 	}
 	return process.Run(ctx, tasks...)
 }
@@ -150,12 +155,13 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 		table: rib.NewTable(), loaded: &loadedConfig{Config: &Config{}},
 		advertising: make(chan struct{}), endOfRIBGates: endOfRIBGates{byLink: map[*link]chan struct{}{}}, signals: newSignals(),
 		relay: tunnel.NewService(config.ASN), viewWaitEnded: make(chan struct{}), caDialer: newCADialer(process, config),
+		cacheTunnel: cachetunnel.NewEndpoint(), keyCommunitySemaphore: make(chan struct{}, 1),
 	}
 	r.stations = station.NewMonitor(r.table, r.logger, process.Alarms, process.Name)
 	r.viewClient = view.NewClient(view.Options{
 		Caches: config.Caches, ROASources: config.ROASources, NeedsKeys: config.BGPsec, StartedAt: clock.Now(),
 		Cycle: config.Cycle.Duration(), Credentials: process.Credentials, DataDirectory: config.DataDirectory.String(), Logger: r.logger,
-		Relay: r.relay, OnRelayStatus: r.applyRelayStatus,
+		Relay: r.relay, OnRelayStatus: r.applyRelayStatus, Tunnel: r.cacheTunnel,
 	})
 	r.ingress = ingress.NewPipeline(ingress.Options{
 		StoreHints: func(tx *rib.Tx, index rib.Index, hints []p256.Hint) { r.egress.StoreHints(tx, index, hints) },
@@ -173,9 +179,9 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 	})
 	r.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
 		r.egress = egress.NewPipeline(tx, egress.Options{
-			Table: r.table, ASN: config.ASN, MaxResignDelay: r.cycle.EmergencyStallTimeout() / 2,
+			Table: r.table, ASN: config.ASN, UsesBGPsec: config.BGPsec, MaxResignDelay: r.cycle.EmergencyStallTimeout() / 2,
 			ExternalRouteTime: r.cycle.ExternalRouteTime(), ReplacementTimeout: r.cycle.ReplacementTimeout(),
-			EndOfRIBSent: r.signals.session, KeyDrained: r.signals.drain,
+			EndOfRIBSent: r.signals.session, KeyDrained: r.signals.drain, RecordEvent: r.newEventRecorder(),
 		})
 		tx.WatchDrainedKeys(r.signals.drain)
 		r.local = tx.AddSource("", false)

@@ -107,6 +107,9 @@ func (s *validationSnapshot) ProvesKeyMissing(id model.KeyID, arrivalTime time.D
 // RejectsPathKey implements ingress.Validator. The key was in a view that is stale or older than the router's,
 // so a view that was still fresh at arrivalTime lacks it only if it has been revoked.
 func (s *validationSnapshot) RejectsPathKey(id model.KeyID, arrivalTime time.Duration) bool {
+	if id.IsAbbreviated() {
+		return s.rejectsAbbreviatedKey(id)
+	}
 	key, isWithdrawn := s.FindKey(id)
 	if key != nil || s.view == nil {
 		return false

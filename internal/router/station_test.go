@@ -26,7 +26,7 @@ import (
 
 // testStation decodes what it gets about upstreamASN, by the offsets of RFC 7854.
 type testStation struct {
-	t        *testing.T
+	t        testing.TB
 	listener net.Listener
 	// readMutex is held by a test to stop the station from reading.
 	readMutex sync.Mutex

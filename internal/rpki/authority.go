@@ -2,7 +2,6 @@ package rpki
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -76,7 +75,8 @@ func (a *authority) selectChildren(certificates []*Certificate) []selectedChild 
 
 // objectSet is a complete publication point.
 type objectSet struct {
-	manifestHash   [sha256.Size]byte
+	// signedLists holds the manifest and the CRL, by name.
+	signedLists    map[string]storedObject
 	manifestNumber *big.Int
 	thisUpdate     time.Time
 	crl            *CRL
@@ -166,7 +166,7 @@ func (a *authority) loadSet(files map[string]storedObject) (*objectSet, error) {
 	if !a.resources.Contains(manifest.Certificate.Resources) {
 		return nil, fmt.Errorf("manifest: %w", errOverclaim)
 	}
-	if last := a.accepted; last != nil && last.manifestHash != stored.hash &&
+	if last := a.accepted; last != nil && last.signedLists[point.ManifestName].hash != stored.hash &&
 		(manifest.Number.Cmp(last.manifestNumber) <= 0 || point.CRLNumber.Cmp(last.crl.Number) < 0) {
 		return nil, fmt.Errorf("manifest number %s and CRL number %s do not follow the accepted numbers %s and %s",
 			manifest.Number, point.CRLNumber, last.manifestNumber, last.crl.Number)
@@ -178,7 +178,8 @@ func (a *authority) loadSet(files map[string]storedObject) (*objectSet, error) {
 	}
 	set := &objectSet{
 		thisUpdate: manifest.Validity.NotBefore, crlURI: a.certificate.RepositoryURI + manifest.CRLName,
-		manifestHash: stored.hash, manifestNumber: manifest.Number, crl: point.CRL,
+		signedLists:    map[string]storedObject{point.ManifestName: stored, manifest.CRLName: files[manifest.CRLName]},
+		manifestNumber: manifest.Number, crl: point.CRL,
 		validity: point.getValidity(),
 	}
 	for _, name := range slices.Sorted(maps.Keys(manifest.Hashes)) {

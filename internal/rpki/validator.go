@@ -119,6 +119,8 @@ type Validator struct {
 	roas    roaSet
 	// aspaRecords holds the contents of the valid ASPA objects, in the order of the last walk.
 	aspaRecords []aspa.Record
+	// fallbackCAs lists the CAs for which the last walk has used the fallback set.
+	fallbackCAs []*authority
 
 	retention *OriginRetention
 	expired   map[authorityID]expiredMember
@@ -228,7 +230,7 @@ func (v *Validator) Validate(now time.Time) *Result {
 	v.root.setCertificate(v.trustAnchor, v.trustAnchor.Resources)
 	walk.retention, walk.previousExpired, walk.expired = v.retention, v.expired, map[authorityID]expiredMember{}
 	walk.visitTrustAnchor()
-	v.expired = walk.expired
+	v.expired, v.fallbackCAs = walk.expired, walk.fallbackCAs
 
 	result.RouterKeys = walk.listRouterKeys()
 	result.KeysChanged = !slices.EqualFunc(result.RouterKeys, v.previous.RouterKeys, func(a, b RouterKey) bool {

@@ -28,6 +28,7 @@ type treeWalk struct {
 	keyRuns     []keyRun
 	roas        []*checkedObject
 	aspas       []aspa.Record
+	fallbackCAs []*authority
 	// visited holds the keys of the CAs seen under the current child of the trust anchor.
 	visited map[[20]byte]bool
 	// retention is nil for standard validation. previousExpired is the previous walk's expired.
@@ -113,6 +114,7 @@ func (w *treeWalk) selectSet(ca *authority) *objectSet {
 	}
 	if ca.accepted != nil && w.checkValidity(ca.accepted.validity) == nil {
 		w.addProblem(ProblemFallback, ca.certificate.ManifestURI, ca.listASNs(), err)
+		w.fallbackCAs = append(w.fallbackCAs, ca)
 		return ca.accepted
 	}
 	w.addProblem(ProblemRejected, ca.certificate.ManifestURI, ca.listASNs(), err)

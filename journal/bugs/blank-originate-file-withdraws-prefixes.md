@@ -22,3 +22,6 @@ So whatever it advertises is wrong in at least two of them. Withholding End-of-R
 
 **Review.** A second model agreed with the argument. Since upgrades start from v0.3.0, which writes the copy, the case now needs a blank file and a lost data directory together.
 The review found that the loss was silent, although the manual promised the alarm: `TestStartWithABlankOriginateFileAndNoCopyRaisesTheAlarm`.
+
+**BIRD in the seat.** With `--bird`, BIRD 2.0 restarts gracefully with the blank list as its static routes, and the customer loses the prefix too. BIRD keeps no copy, so it needs only the blank file.
+The case is therefore listed with the limits of graceful restart.

@@ -28,10 +28,20 @@ and any of them may remove the attribute. A usable fix needs an assigned type co
 **Narrowed by the relay.** One Pathseal neighbour with a path to a cache suffices, also one without BGPsec
 ([script](../../knownissues/scripts/non-signing-neighbour-hides-revoked-route)). What is left needs a router without caches whose other neighbours are all another vendor's or cut off.
 
-**Why no fix exists there.** Take two histories that differ only in whether the key is revoked after the cut. No standard message carries a revocation to the cut-off
-router, so it sends the same UPDATEs in both, and the legacy hop removes their keys. The reachable router therefore uses the routes in both histories or in neither:
-the first breaks P4 in one, and the second P5 in the other.
+**Why no fix exists there.** Take two histories in which the same key is revoked after the cut. That key has signed the routes in one, and another key of its network in the other.
+No standard message carries a revocation to the cut-off router, so it cannot withdraw only the former. If the legacy hop removes whatever could name the keys, the reachable router has the same
+view and UPDATEs in both. It therefore uses the routes in both histories or in neither: the first breaks P4 in one, and the second P5 in the other.
 
-**The limit of that argument.** It needs a hop that removes the keys. RFC 4271 has a router pass on an unknown optional transitive attribute, so
-[path keys](../path-keys.md) in such an attribute would cross most legacy routers, as the attempt showed. The argument covers a router that filters attributes, which its operator may do.
-For the others a fix exists, and is not built: it needs an assigned type code, and makes every re-sign at a stale router a route change outside the federation.
+**Fixed where the hop passes on large communities.** [Key communities](../key-communities.md) name the keys across it. The original script is now a regression test,
+and [another](../../knownissues/scripts/bird-and-frr-hide-revoked-route) uses BIRD and FRR in both signature formats. Two parts are left.
+
+**A hop that removes them** ([script](../../knownissues/scripts/filtering-legacy-hop-hides-revoked-route)). The argument above is a proof only for a hop that removes every optional attribute,
+which RFC 4271 lets its policy do. The script's hops remove only large communities, so standard or extended ones, or an unknown attribute, could cross them. None is built: a second kind of community would
+double their number for a hop that may remove it too, and the attribute code for development has reset other vendors' sessions. A route that is too large for key communities has the same gap.
+
+**A scheduled revocation** ([script](../../knownissues/scripts/legacy-hop-hides-retired-route)). The reachable router is outside the signer's island, so it must delay no gate. Its evidence could not
+be used anyway, since any router on the path can add a community. The cut-off router cannot report. So the CA revokes the key at the same time however late the re-signs
+reach the cut-off router. Two cycles later, P4 has the reachable router drop the routes, and P2 has it keep them. It keeps them: they are shown as unsigned, and their key is not suspect.
+An emergency on the key's router removes them.
+That is a proof only given its first two sentences, which are a choice of the design. A router that let such routes hold the drain would keep both promises until the certificate expires,
+at the price that any network on the Internet could hold any rollover.

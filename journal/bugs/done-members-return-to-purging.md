@@ -12,5 +12,5 @@ Longer timeouts would only have made it rarer.
 **Test.** `TestMemberStateInAnOrderDoesNotDependOnThePresenceOfItsCA` fails without the fix.
 With 184 members and a replica that was stopped most of the time, the count went 39, 10, 100, 38 before the fix.
 
-**Left.** `stopped_ca` itself can still name a running CA; see the [known issues](../../knownissues/README.md).
+**Left.** `stopped_ca` itself could still name a running CA, which is [since fixed](paused-replica-hides-running-ca.md).
 A CA that has worked on the order while cut off until after the deadline takes its member from `done` to `purging` once, when it records its emergencies. That was read from the code, not run.

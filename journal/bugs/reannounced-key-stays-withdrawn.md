@@ -36,4 +36,8 @@ So `random-paths` still fails, because its model expects such a key to return. I
 **With the relay,** a router that also names a federation cache gets the attested read that restores the key through any Pathseal peer. A peer's list of missing keys
 cannot replace that: a key's absence from it would let one neighbour undo a revocation.
 
-The argument assumes that standard caches are the router's only source of keys. Its CA could confirm a key from the repository, but would then be a Pathseal cache with a second protocol.
+**Fixed where the CA reaches the router.** The [cache tunnel](../cache-tunnel.md) confirms the key from the repository
+([script](../../knownissues/scripts/reannounced-key-stays-withdrawn-despite-ca)). The router of the open script has no CA.
+
+**What is proven.** The argument holds for a router that no path connects to the repository. It does not cover one whose CA reaches the repository but no cache,
+or one that has a Pathseal peer. Either could pass on an attested read, which is not built.

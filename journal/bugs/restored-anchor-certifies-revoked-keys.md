@@ -22,6 +22,6 @@ each member key. Earlier revocations get the entry with the root's next CRL. In 
 yet, `certify` still exits with 0, but nodes refuse its result. For a revocation on a host that has not been active since
 the member's enrolment, see [bug 276](standby-revocation-omits-member-key.md).
 
-**Still open.** [A script](../../knownissues/scripts/outdated-directory-certifies-revoked-key) shows that exit code. `certify` reads only its
-directory and the request, and both have the same bytes as for a first enrolment, which must succeed without the repository. So no
-offline command can refuse the one and accept the other.
+**Later.** `certify` reads [the federation's log](../federation-log.md#without-the-repository) first, and fails if it cannot. A directory that names no replica
+fails too once it has issued a replica's credentials. Before that, the command reports its request as only queued.
+Scripts: `outdated-directory-certifies-revoked-key`, `certify-succeeds-without-repository` and `founding-copy-certifies-revoked-key`.

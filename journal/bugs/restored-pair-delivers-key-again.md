@@ -25,5 +25,21 @@ The CA now rewrites `undelivered.stamp` before each delivery and stores that fil
 undelivered keys. If the two agree, the state is not a restored file and the standby stays. A block-level snapshot keeps the change time, so it
 is recognized only if the repository has a later record. Test: `TestStandbyKeySurvivesARestartWithItsRouterUnlessTheDiskIsACopy`.
 
-That remainder is open, and `knownissues/scripts/disk-snapshots-deliver-key-again` shows it. After such a restore every disk is bit for bit that of a
-power cut before the delivery, so no rule can replace the standby in one case and keep it in the other.
+After such a restore every disk is bit for bit that of a power cut before the delivery, so no rule can replace the standby in one case and keep it
+in the other. That was first listed as having no fix.
+
+**The remainder.** The CA need not tell the two apart. The standby is published and valid whether or not it is delivered, so a second delivery gives
+a thief nothing. The harm is an emergency that leaves it valid. A standby that only the stamp vouches for now has `may_be_exposed`.
+A scheduled rollover uses it as before. An emergency also switches to it, so it needs no leader to revoke the old key. Once the repository has
+acknowledged that, a second emergency replaces it, and `--wait` follows both. The second has the first one's suspicion, so the key report's hour does not start again. An emergency that does not reach the router revokes it directly.
+
+| Option | Why not |
+|---|---|
+| Replace the standby after each joint restart, or each boot | The fault of 8 in 8 runs above. A volume can also be rolled back without a boot. |
+| Record each delivery with a majority first | One more serial fsync in every emergency, no switch during an outage, and no help if the replicas are restored too. |
+| Treat that emergency as `--all-keys` | It would need a leader to keep the routes signed. |
+
+**Cost.** The first emergency after a power cut re-signs twice, unless a scheduled rollover has come first, and the second key is staged as
+briefly as with `--all-keys`. A snapshot that includes the router's memory is still not detected.
+
+**Tests.** `disk-snapshots-deliver-key-again`, and three tests in `restored_pair_test.go`.

@@ -23,4 +23,15 @@ The expected-failure test is [its script](../../knownissues/scripts/skipped-rout
 can come later than any such bound. If the router returns in between, over two cycles after the revocation, it is reachable and holds only routes under the revoked key:
 P4 forbids using them, and P2 dropping them. Taking them unsigned beforehand changes nothing, since they still depend on that key.
 
-The argument covers a return after two cycles. From 1.5 to 2 cycles the loss is the price of the time that P4 needs for the withdrawal to spread.
+**From 1.5 to 2 cycles.** Let the router return at time T after the revocation, and advertise the route to a legacy peer, as P2 demands until the re-sign arrives. It can hang
+at any moment, without notice. The peer then keeps the route for the hold time and 1.5 restart times (`MaxHoldTime`), which is 270 s with default timers. P4 holds for that peer only if the
+route was withdrawn by 1,200 - 270 = 930 s. So from 930 s on, the same history continues either with a re-sign, where P2 forbids the withdrawal, or with a hang, where P4 demands it.
+The 30 s from 900 to 930 s are for the withdrawal itself: the router first processes its received input and sweeps its table.
+That half cycle used to cover the routers' clock errors as well, which no longer count ([the repository's clock](recovery-restarts-retirement.md)).
+
+The argument needs a legacy peer of the router, or of a router downstream of it. A router cannot see the latter, and a longer period for some routers loses routes that are kept today:
+a router that still prefers the retired route hides its valid alternative from a neighbour whose period has ended. So the period is the same everywhere.
+
+**What the argument does not cover** is a group of routers with no legacy peer downstream. They could keep the route until shortly before two cycles as a last resort,
+ranked below every other route and withheld from legacy peers. That is a second period, a rank and an export rule, for a re-sign that arrives 15 to 19 minutes after the revocation at a router
+that had neither caches nor a relay. It is not built.

@@ -14,7 +14,7 @@ A model tester found it. Such a router lost 100 routes whose re-signs took three
 |---|---|
 | Keep the routes unsigned after the revocation | Rejected: standard RTR does not say that a revocation was scheduled, and the cache may already have used P4's two cycles. |
 | A longer fixed wait | Rejected: it only moves the limit. |
-| Relay probes and reports through the router's CA | It would fix this for Pathseal routers. Not built: it needs a new protocol between router, CA and repository. |
+| Relay probes and reports through the router's CA | Built later, without a new reporting protocol: see the end. |
 
 **Attempt.** A build treated every key that a standard cache withdraws as retired. The script then passed, but with re-signs after five cycles instead of three
 it lost all 100 routes again. It would also keep routes under a stolen key for 1.5 cycles more, so it was discarded.
@@ -26,5 +26,10 @@ delay leaves routes under the key, and if it never does, no key rotates. The rou
 A Pathseal peer's own routes under the key hold the drain, and that peer sends retired routes unsigned to such a router. What is left needs both:
 no Pathseal cache in the router's configuration, and a slow peer of another vendor. The argument above covers that case.
 
-**The limit of that argument.** It holds for another vendor's router, and for a Pathseal router that its CA cannot reach during the drain. The script's router is reachable, so reports
-through its CA would fix that run. They are not built, since naming a federation cache gives the same with the existing protocol.
+**Fixed where the CA reaches the router.** The [cache tunnel](../cache-tunnel.md) carries its probes and reports, so the drain waits for its routes
+([script](../../knownissues/scripts/standard-cache-router-loses-late-resigns-despite-ca)). What is left is another vendor's router, or one from which
+no report reaches the repository for two cycles. The open script now cuts the router off from its CA.
+
+**What is proven.** The argument needs a router that no path connects to the repository: it reaches no CA, Pathseal cache or Pathseal peer. Then no finite wait covers every delay.
+It does not cover a router whose CA reaches the repository but no cache, or one without a CA that has a Pathseal peer. Either could carry its reports. That is not built,
+since a cache that the CA reaches, or a federation cache in the router's configuration, has the same effect.

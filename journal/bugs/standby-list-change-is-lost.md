@@ -7,6 +7,6 @@ directory. The active trust anchor then changed only the prefixes, and the takeo
 
 **Fix.** An unpublished earlier certificate for the same key also supplies each list that it has set later than the published one.
 
-**Test.** `TestUnpublishedASNChangeSurvivesALaterPrefixChange`.
+**Test.** `TestASNChangeOfAStandbySurvivesALaterPrefixChange`.
 
 **Cost.** None.

@@ -22,13 +22,15 @@ ledger would let a successor that has replaced that key end the emergency withou
 **Cost.** A command that moves its request after the successor has started adds a second emergency. The report counts the
 successor's from its own start.
 
-**Still open.** In [this script](../../knownissues/scripts/lost-emergency-retires-stolen-key) the command cannot reach the repository
-either, and it ends with the CA. Every surviving process has then received the same messages as without the request, so it must act
-the same: either no key is ever retired after a takeover, which loses routes in a scheduled rollover, or this one is. The command
-has failed. With a reachable replica in its `--server`, the script passes.
+**What remains is a failed request.** If the command reaches only a CA that reaches nobody, and both end, every surviving process has received the same
+messages as without the request, so it must act the same. Nothing has been acknowledged, and P4 starts at an acknowledgement.
+[The script](../../knownissues/scripts/lost-emergency-retires-stolen-key) used to require the revocation all the same, and killed the command before it could answer.
+It now requires what can be wrong: the command exits with 1 and says to repeat it, the key is not shown as revoked, and the repetition removes the
+key's routes at once, even after a scheduled revocation. With a replica in `--server`, the key is revoked without a repetition.
+The first of these failed: the command said only "the connection was closed".
 
-Since the fix of bug 254, the script's stalled drain is held. So the key of the lost emergency is no longer retired, but stays valid, with
-`gate_held` raised, until the operator repeats the failed command. The script now counts that as the bug too.
+An outbox on the operator's host would add nothing. No process runs there to send it, and a later, unrelated command that did would start an emergency
+which nobody has asked for at that time.
 
 **A failed attempt.** A successor treated every draining key as possibly stolen. The script then passed, with a revocation after 18 s.
 But the same run without the emergency request lost 20 of 20 routes in a scheduled rollover. That needs only a takeover, while this bug needs

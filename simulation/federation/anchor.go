@@ -92,7 +92,7 @@ func (f *federation) revokeMember(asn uint32, anchors []*node) {
 
 // certifyMember certifies the key in the directory of the first CA of network asn.
 func (f *federation) certifyMember(asn uint32, anchors []*node, flags ...string) bool {
-	path, memberDirectory := filepath.Join(f.directory, fmt.Sprint("request-", asn)), f.listMemberCAs(asn)[0].keyDirectory
+	path, memberDirectory := filepath.Join(f.directory, fmt.Sprint("request-", asn)), f.listMemberCAs(asn)[0].getAuthorityDirectory()
 	return f.runCommand(time.Hour, nil, "member", "request", memberDirectory, "--asn", fmt.Sprint(asn), "--output", path) == nil &&
 		f.runDirectoryCommand(anchors, "certify", asn, append([]string{path, "--output", path + "-response", "--replace"}, flags...)...)
 }

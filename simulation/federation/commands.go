@@ -72,6 +72,12 @@ func (f *federation) runOperatorStep(step scenario.Step, router *node, nodes []*
 		return f.toggleROA(nodes)
 	case scenario.ActionChangeROA:
 		f.changeROA()
+	case scenario.ActionChangeEnrolment:
+		f.changeEnrolment()
+	case scenario.ActionChangeASPA:
+		f.changeASPA()
+	case scenario.ActionRevokeCredentials:
+		f.revokeCredentials()
 	case scenario.ActionReload:
 		f.reloadUnchangedFiles(nodes)
 	default:
@@ -129,7 +135,7 @@ func (f *federation) takeOver(router *node) {
 	if active, _ := f.fetchFromActiveCA(router.ASN, api.PathRollovers, nil); active == cas[1] || !cas[1].isRunning() {
 		slices.Reverse(cas)
 	}
-	f.sendCommand(nil, "ca", "takeover", cas[1].Name)
+	f.sendCommand(nil, "ca", "takeover", f.lab.GetProcess(cas[1].Node).Name)
 }
 
 func (f *federation) startRollover(router *node, flags ...string) bool {

@@ -124,6 +124,9 @@ func (f *federation) runCommand(timeout time.Duration, output any, arguments ...
 	}).Exited
 	summary := fmt.Sprintf("pathseal %s: exit code %d: %s", strings.Join(arguments, " "), exitCode, strings.TrimSpace(stderr.String()))
 	f.logf("%s", summary)
+	if strings.Contains(summary, "unknown flag") { // The model would take that for a command that may have had an effect.
+		f.addFinding("simulator_error", "%s", summary)
+	}
 	var decodeErr error
 	if output != nil {
 		decodeErr = json.Unmarshal(stdout.Bytes(), output)
@@ -166,6 +169,9 @@ func (f *federation) createLab() error {
 		if err := f.describeStandbyAnchor(); err != nil {
 			return err
 		}
+	}
+	if err := f.issueRevocableCredentials(); err != nil {
+		return err
 	}
 	for _, description := range f.lab.Nodes {
 		if err := f.addNode(description); err != nil {

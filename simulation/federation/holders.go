@@ -25,6 +25,8 @@ const (
 	kindEvent writeKind = iota
 	// kindRevocation is an event that also has a revocation record.
 	kindRevocation
+	// kindTLSRevocation is in the trust material, which a standby hosting process follows too.
+	kindTLSRevocation
 	// kindProgress is a scheduled rollover's, which only the replicas must keep.
 	kindProgress
 )
@@ -134,8 +136,10 @@ func (f *federation) propagateWrites() {
 				}
 			}
 		}
+		// A standby hosting process keeps the members' logs, but does not follow them.
+		followsLog := n.HostedBy == "" || f.fetchJSON(n, api.PathRollovers, nil) == nil
 		for w := range f.model.stored {
-			if n.mustHold(w) && f.model.stored.hasSettledWrite(w) {
+			if n.mustHold(w) && f.model.stored.hasSettledWrite(w) && (followsLog || w.kind == kindTLSRevocation) {
 				n.writes.addWrite(w)
 			}
 		}

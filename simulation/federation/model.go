@@ -25,6 +25,8 @@ type model struct {
 	// servedAt is the last time at which the repository served, or had too few replicas.
 	servedAt  time.Time
 	registers []*register
+	// revokedViewerCount counts the 'tls revoke' commands.
+	revokedViewerCount int
 	// stored holds the writes that the repository must have, and lossCount counts the steps that may have removed some.
 	stored    writeSet
 	lossCount int

@@ -29,9 +29,14 @@ const (
 	stopTimeout  = 90 * time.Second
 )
 
-// node is a daemon with its machine. Faults may overlap, and it runs again when the last one ends.
+// node is a daemon, or a hosted CA, which shares the daemonState of its hosting process.
 type node struct {
 	*inventory.Node
+	*daemonState
+}
+
+// daemonState is a daemon's process and machine. Faults may overlap, and it runs again when the last one ends.
+type daemonState struct {
 	machine                     *virtual.Machine
 	dataDirectory, keyDirectory string
 	// process is nil while the node is down.
@@ -65,11 +70,19 @@ func getPrefix(asn uint32, index int) netip.Prefix {
 }
 
 func (f *federation) addNode(description *inventory.Node) error {
-	n := &node{Node: description, dataDirectory: f.lab.ResolvePath(description.DataDirectory), diskModel: diskModel{writes: writeSet{}}}
-	if n.Role == identity.RoleCA {
-		n.keyDirectory = f.lab.ResolvePath(inventory.GetNetworkDirectory(n.ASN))
+	if description.HostedBy != "" {
+		f.nodes[description.ID] = &node{description, f.nodes[description.HostedBy].daemonState}
+		return nil
 	}
-	if n.Standby {
+	n := &node{description, &daemonState{dataDirectory: f.lab.ResolvePath(description.DataDirectory)}}
+	n.writes = writeSet{}
+	switch n.Role {
+	case identity.RoleCA:
+		n.keyDirectory = f.lab.ResolvePath(inventory.GetNetworkDirectory(n.ASN))
+	case identity.RoleHostedCA:
+		n.keyDirectory = filepath.Join(filepath.Dir(f.lab.ResolvePath(n.ConfigFile)), "hosted")
+	}
+	if n.Standby && n.Role == identity.RoleCA {
 		if err := f.separateKeyDirectory(n); err != nil {
 			return err
 		}
@@ -106,6 +119,14 @@ func (f *federation) listMemberCAs(asn uint32) []*node {
 	return []*node{f.nodes[fmt.Sprint("ca:", asn)], f.nodes[fmt.Sprintf("ca:%d-standby", asn)]}
 }
 
+// getAuthorityDirectory returns the directory with the keys of the CA n.
+func (n *node) getAuthorityDirectory() string {
+	if n.HostedBy != "" {
+		return filepath.Join(n.keyDirectory, fmt.Sprint("as", n.ASN))
+	}
+	return n.keyDirectory
+}
+
 func (n *node) isRunning() bool { return n.process != nil && n.pauseCount == 0 }
 
 func (f *federation) fetchJSON(n *node, path string, output any) error {
@@ -135,9 +156,10 @@ func (f *federation) startNode(n *node) {
 		return
 	}
 	var output bytes.Buffer
+	n = f.nodes[f.lab.GetProcess(n.Node).ID]
 	n.machine.PowerOn()
 	process := n.machine.Start(func(ctx context.Context) {
-		cli.Execute(ctx, []string{string(n.Role), "run", "--config", f.lab.ResolvePath(n.ConfigFile)}, &output, &output)
+		cli.Execute(ctx, []string{n.GetCommand(), "run", "--config", f.lab.ResolvePath(n.ConfigFile)}, &output, &output)
 	})
 	n.process, n.changedAt = process, time.Now()
 	if n.pauseCount > 0 {

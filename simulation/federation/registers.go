@@ -17,6 +17,7 @@ type register struct {
 	rule, subject string
 	// asn is the authority. The register is not judged once that or the network memberASN may be revoked.
 	asn, memberASN uint32
+	kind           writeKind
 	// readValue asks the authority's active CA.
 	readValue func(ca *node) (bool, error)
 	// isClearedOnlyIfSet means that a command which clears the register commits nothing while the CA sees it as false.
@@ -73,7 +74,7 @@ func (f *federation) getQuarantineRegister(router *node) *register {
 }
 
 func (f *federation) getROARegister() *register {
-	return f.getRegister(&register{rule: "roa_change_lost", subject: "the extra ROA exists", asn: f.scenario.Topology.Routers[0].ASN,
+	return f.getRegister(&register{rule: "roa_change_lost", subject: "the extra ROA exists", asn: f.getFirstASN(),
 		readValue: func(ca *node) (bool, error) {
 			var roas []api.ROA
 			err := f.fetchJSON(ca, api.PathROAs, &roas)
@@ -105,7 +106,7 @@ func (r *register) getLastWrite() *registerWrite {
 // beginRegisterWrite adds a write of value to r. The caller passes the outcome of its command to endWrite.
 // outboxHost, if set, is the CA that has acknowledged the write from its own disk, instead of the repository.
 func (f *federation) beginRegisterWrite(r *register, value bool) (endWrite func(isAcknowledged bool, outboxHost *node)) {
-	w := &registerWrite{write: write{asn: r.asn}, value: value, isUncertain: r.pendingCount > 0}
+	w := &registerWrite{write: write{kind: r.kind, asn: r.asn}, value: value, isUncertain: r.pendingCount > 0}
 	w.isConcurrent = slices.ContainsFunc(r.writes, func(earlier *registerWrite) bool { return !f.model.stored.hasWrite(&earlier.write) })
 	w.isUncertain = w.isUncertain || w.isConcurrent && r.isClearedOnlyIfSet && !value
 	r.writes, r.pendingCount = append(r.writes, w), r.pendingCount+1

@@ -69,12 +69,8 @@ func (f *federation) reloadUnchangedFiles(cas []*node) {
 // changeROA reverses the last change of the ROA by a command.
 func (f *federation) changeROA() {
 	roa := f.getROARegister()
-	roa.mutex.Lock()
-	defer roa.mutex.Unlock()
-	isAdded := !roa.getLastWrite().value
-	endWrite := f.beginRegisterWrite(roa, isAdded)
-	endWrite(f.sendCACommand(f.listMemberCAs(roa.asn), "roa", map[bool]string{true: "add", false: "remove"}[isAdded],
-		getPrefix(roa.asn, 0).String(), "--origin", fmt.Sprint(extraOriginASN)), nil)
+	payload := fmt.Sprintf("%s --origin %d", getPrefix(roa.asn, 0), extraOriginASN)
+	f.invertRegister(roa, "roa add "+payload, "roa remove "+payload)
 }
 
 // waitForROAInView reports whether a view has the change within a cycle.

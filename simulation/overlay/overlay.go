@@ -14,6 +14,9 @@ import (
 //go:embed runtime.go.txt
 var runtimeAddition string
 
+//go:embed rsa.go.txt
+var rsaAddition string
+
 // insertion puts text after anchor, which must occur once in the file at path below GOROOT/src.
 type insertion struct{ path, anchor, text string }
 
@@ -34,6 +37,8 @@ var insertions = []insertion{
 	{"runtime/time.go", "delay int64), arg any, seq uintptr) bool {\n", "if t.isFake { when = addTimerLatency(when) }\n"},
 	{"runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{\n",
 		"waitReasonSyncMutexLock: true, waitReasonSyncRWMutexRLock: true, waitReasonSyncRWMutexLock: true,\n"},
+	// A write to a real program that has exited raises SIGPIPE outside the bubble, which must not use a daemon's channel.
+	{"os/signal/signal.go", "func process(sig os.Signal) {\n", "if sig.String() == \"broken pipe\" { return }\n"},
 	// Determinism.
 	{"runtime/proc.go", "func retake(now int64) uint32 {\n", "if true { return 0 }\n"},
 	// The global run queue, which holds the callers of runtime.Gosched, is read only when the local one is empty.
@@ -45,11 +50,16 @@ var insertions = []insertion{
 	{"runtime/rand.go", "func rand() uint64 {\n", "if getg().bubble != nil { return drawSeeded() }\n"},
 	{"runtime/select.go", "j := cheaprandn(uint32(norder + 1))\n", "if gp.bubble != nil { j = uint32(drawSeeded() % uint64(norder+1)) }\n"},
 	{"runtime/time.go", "t.rand = cheaprand()\n", "t.rand = uint32(drawSeeded())\n"},
+	// Speed.
+	{"crypto/internal/fips140/rsa/keygen.go", "func GenerateKey(rand io.Reader, bits int) (*PrivateKey, error) {\n",
+		"rand = prependKnownPrimes(rand, bits)\n"},
+	{"runtime/mem.go", "\tsysMapOS(v, n, vmaName)\n", "sysHugePageOS(v, n)\n"},
+	{"runtime/stack.go", "\tstartingStackSize = uint32(round2(int32(avg)))\n", "startingStackSize = max(startingStackSize, 8<<10)\n"},
 }
 
 // WriteFiles writes the changed files of the library in goRoot to outputDirectory. It returns the "Replace" map for 'go build -overlay'.
 func WriteFiles(goRoot, outputDirectory string) (map[string]string, error) {
-	sources := map[string]string{"runtime/simulation.go": runtimeAddition}
+	sources := map[string]string{"runtime/simulation.go": runtimeAddition, "crypto/internal/fips140/rsa/simulation.go": rsaAddition}
 	for _, change := range insertions {
 		if sources[change.path] == "" {
 			source, err := os.ReadFile(filepath.Join(goRoot, "src", change.path))

@@ -10,6 +10,9 @@ import (
 	"pathseal.example/pathseal/internal/node/config"
 )
 
+// hostedSeedInterval selects the seeds with hosted CAs.
+const hostedSeedInterval = 4
+
 var anchorIDs = []string{"ca:ta", StandbyAnchorID}
 
 // commandGroups lists the commands by subject. A scenario has one or two groups, so that its commands meet.
@@ -45,7 +48,29 @@ func (g *generator) drawRestores() {
 		}
 		at += choose(g, g.drawDuration(100*time.Millisecond, g.cycle/2), g.drawDuration(g.cycle/2, 2*g.cycle), g.drawDuration(g.cycle, 2*g.cycle))
 	}
+	subject := choose(g, ActionChangeEnrolment, ActionChangeASPA, ActionRevokeCredentials)
+	for range 2 + g.IntN(5) {
+		g.Steps = append(g.Steps, Step{At: g.drawBackupTime(at), Action: subject})
+	}
+	if g.Seed%hostedSeedInterval == 0 {
+		g.hostCAs()
+	}
 	slices.SortStableFunc(g.Steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
+}
+
+// hostCAs moves the members' CAs into two hosting processes, which get the faults of the first network's. They reload no file.
+func (g *generator) hostCAs() {
+	g.LabFlags = append(g.LabFlags, "--hosted-cas")
+	g.Steps = slices.DeleteFunc(g.Steps, func(step Step) bool {
+		return step.Action == ActionReload || len(step.Nodes) > 0 && slices.Contains(listCAs(firstASN+1), step.Nodes[0])
+	})
+	for index, step := range g.Steps {
+		if step.Action == ActionToggleROA {
+			g.Steps[index].Action, g.Steps[index].Nodes = ActionChangeROA, nil
+		} else if len(step.Nodes) > 0 && slices.Contains(listCAs(firstASN), step.Nodes[0]) {
+			g.Steps[index].Nodes = []string{strings.Replace(step.Nodes[0], fmt.Sprint(firstASN), "hosted", 1)}
+		}
+	}
 }
 
 func (g *generator) drawDecision(at config.Duration) Step {

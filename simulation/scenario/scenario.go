@@ -55,6 +55,10 @@ const (
 	ActionToggleROA    Action = "toggle_roa" // adds or removes a ROA of the first network, in the files of Nodes
 	ActionChangeROA    Action = "change_roa" // adds or removes the same ROA by a command
 	ActionReload       Action = "reload"     // the unchanged files of Nodes, which are CAs of the first network
+
+	ActionChangeEnrolment   Action = "change_enrolment"   // enrols or decommissions a router of the first network, which never connects
+	ActionChangeASPA        Action = "change_aspa"        // sets or withdraws the ASPA of the first network
+	ActionRevokeCredentials Action = "revoke_credentials" // of one more viewer of the first network
 )
 
 // KeyActions lists the commands that replace a router's key.

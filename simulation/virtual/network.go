@@ -122,6 +122,9 @@ func (w *World) Dial(ctx context.Context, dialer *net.Dialer, address string) (h
 	client.peer, server.peer = server, client
 	client.hasKeepAlive, server.hasKeepAlive = dialer.KeepAlive >= 0, l.hasKeepAlive
 	client.local, client.remote = &net.TCPAddr{IP: l.address.IP, Port: int(getEphemeralPort(client.descriptor))}, l.address
+	if !hasRoute && l.address.IP.IsLoopback() {
+		client.local.IP = net.IPv4(127, 0, 0, 1) // Linux selects this source for all of 127.0.0.0/8.
+	}
 	server.local, server.remote = l.address, client.local
 	if route.SourceIP != "" {
 		server.remote = &net.TCPAddr{IP: net.ParseIP(route.SourceIP), Port: client.local.Port}

@@ -30,7 +30,7 @@ const (
 )
 
 func init() {
-	h := &virtualHost{lastPID: firstPID}
+	h := &virtualHost{lastPID: firstPID, clockOffsets: map[string]time.Duration{}}
 	labtest.InstallVirtualHost(h)
 	supervisor.InstallLauncher(h)
 }
@@ -39,6 +39,12 @@ func init() {
 type virtualHost struct {
 	world   *virtual.World
 	lastPID int
+	// clockOffsets is keyed by the path of a configuration, which is a daemon's last argument.
+	clockOffsets map[string]time.Duration
+}
+
+func (h *virtualHost) SetClockOffset(configPath string, offset time.Duration) {
+	h.clockOffsets[configPath] = offset
 }
 
 func (h *virtualHost) RunTests(m *testing.M, seed uint64) {
@@ -61,6 +67,7 @@ func (h *virtualHost) StartCommand(arguments []string, stdout, stderr io.Writer,
 	machine := h.world.NewMachine(fmt.Sprint(h.lastPID), "", findDataDirectory(arguments)) // No test cuts its power.
 	// The processes share one boot, so a restart is no reboot.
 	machine.Log, machine.BootName = stderr, "lab"
+	machine.WallClockOffset = h.clockOffsets[arguments[len(arguments)-1]]
 	status := syscall.WaitStatus(syscall.SIGKILL)
 	process := machine.Start(func(ctx context.Context) {
 		status = syscall.WaitStatus(cli.Execute(ctx, arguments, stdout, stderr) << 8)

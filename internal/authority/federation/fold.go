@@ -129,7 +129,7 @@ func (s State) hasSuccession(succession api.Succession) bool {
 func appendCopy[T any](shared []T, values ...T) []T { return append(slices.Clip(shared), values...) }
 
 func (m *Member) applyEvent(event *authority.Event) {
-	if _, isDecided := m.findRequest(event.ID); event.ID != "" && event.Kind != ledger.KindOriginsEnded && !isDecided {
+	if event.ID != "" && event.Kind != ledger.KindOriginsEnded && !m.HasRequest(event.ID) {
 		m.Requests = appendCopy(m.Requests, Setting[string]{event.ID, event.OccurredAt})
 	}
 	switch event.Kind {
@@ -184,6 +184,7 @@ func (m *Member) certifyKey(event *authority.Event, certified certification) {
 	case m.IsEnrolledAs(event.EnrolmentSKI):
 		if !m.Enrolment.HasKey(key.SKI) {
 			m.Enrolment.Keys = Setting[[]Key]{[]Key{m.Enrolment.Keys.Value[0], key}, event.OccurredAt}
+			m.Enrolment.HasRequestedSerials = event.ID != ""
 		}
 	case len(certified.ASNs) > 0:
 		prefixes := selectLaterSetting(m.Enrolment.Prefixes, Setting[[]netip.Prefix]{certified.Prefixes, event.OccurredAt})
@@ -197,7 +198,7 @@ func (m *Member) certifyKey(event *authority.Event, certified certification) {
 		m.AdmittedAt = event.OccurredAt
 		m.Enrolment = Enrolment{
 			SKI: event.EnrolmentSKI, Validity: certified.Validity, Keys: Setting[[]Key]{[]Key{key}, event.OccurredAt},
-			Prefixes: prefixes, ASNs: asns,
+			Prefixes: prefixes, ASNs: asns, HasRequestedSerials: event.ID != "",
 		}
 	}
 }
@@ -237,7 +238,7 @@ func (e *Enrolment) applyChange(event *authority.Event) {
 	if !isChanged {
 		return
 	}
-	e.Keys.Value = slices.Clone(e.Keys.Value)
+	e.Keys.Value, e.HasRequestedSerials = slices.Clone(e.Keys.Value), event.ID != ""
 	for index, key := range e.Keys.Value {
 		e.Keys.Value[index].Serial = deriveSerial(key, event)
 	}

@@ -8,13 +8,13 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/authority"
-	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
@@ -24,9 +24,12 @@ var scheduleCount = flag.Uint64("schedules", 60, "number of schedules that the p
 
 const certificateLifetime = 548 * 24 * time.Hour
 
+// rolloverIDPrefix marks the decisions that end with their enrolment.
+const rolloverIDPrefix = "rollover "
+
 var simulatedASNs = []uint32{64500, 64501}
 
-// simulatedHost is a trust anchor's host. Its clock is wrong by a constant.
+// simulatedHost is a trust anchor's host. Its clock is wrong, and is set at random times.
 type simulatedHost struct {
 	directory   simulatedDirectory
 	backups     []simulatedDirectory
@@ -35,25 +38,25 @@ type simulatedHost struct {
 
 type simulatedDirectory struct {
 	copied State
-	outbox []command
+	// copiedIDs is simulation.listDecisionIDs as of copied.
+	copiedIDs []string
+	outbox    []command
 }
 
-// command is a Request with its true time and its meaning.
+// command is a Request with the model's account of what its host knew.
 type command struct {
 	Request
-	issuedAt time.Time
+	knownIDs []string
 }
 
-// modelMember is the specification: each part has the value of the latest command by true time, and ends are final.
+// modelMember is the specification: a command applies only if its host knew all of decisionIDs, and ends are final. It has no clock.
 type modelMember struct {
 	enrolment              model.SKI
 	keys                   []model.SKI
 	tlsKey                 string
 	prefixes               []netip.Prefix
 	asns                   []uint32
-	admittedAt, revokedAt  time.Time
-	prefixesAt, asnsAt     time.Time
-	tlsKeyAt               time.Time
+	decisionIDs            []string
 	endedKeys, endedTLSKey map[string]bool
 }
 
@@ -70,8 +73,7 @@ type simulation struct {
 	commits [][]authority.Event
 	ledger  *ledger.State
 
-	members   map[uint32]*modelMember
-	isDecided map[string]bool
+	members map[uint32]*modelMember
 	// contents holds what each serial number has certified.
 	contents map[string]string
 }
@@ -99,10 +101,7 @@ func TestNoOutboxTakeoverOrRestoreUndoesADecision(t *testing.T) {
 func newSimulation(t *testing.T, seed uint64, counts map[string]int) *simulation {
 	s := &simulation{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1_800_000_000, 0).UTC(), counts: counts, ledger: &ledger.State{},
-		members: map[uint32]*modelMember{}, isDecided: map[string]bool{}, contents: map[string]string{},
-	}
-	for index := range s.hosts {
-		s.hosts[index].clockOffset = time.Duration(s.random.IntN(36000)-18000) * time.Second
+		members: map[uint32]*modelMember{}, contents: map[string]string{},
 	}
 	for _, asn := range simulatedASNs {
 		s.members[asn] = &modelMember{endedKeys: map[string]bool{}, endedTLSKey: map[string]bool{}}
@@ -119,11 +118,14 @@ func (s *simulation) generateKey() (key Key) {
 func (s *simulation) runRandomStep() {
 	asn := simulatedASNs[s.random.IntN(len(simulatedASNs))]
 	host := &s.hosts[s.random.IntN(len(s.hosts))]
+	if s.random.IntN(3) == 0 {
+		host.clockOffset = time.Duration(s.random.IntN(36000)-18000) * time.Second
+	}
 	switch choice := s.random.IntN(20); {
 	case choice < 10:
 		isConnected := s.random.IntN(2) == 0
 		if isConnected {
-			host.directory.copied = s.state
+			host.directory.copied, host.directory.copiedIDs = s.state, s.listDecisionIDs()
 		}
 		s.queueCommand(host, asn, choice)
 		if isConnected {
@@ -145,14 +147,18 @@ func (s *simulation) runRandomStep() {
 // queueCommand acts on what host knows, which is its copy and its outbox.
 func (s *simulation) queueCommand(host *simulatedHost, asn uint32, choice int) {
 	localTime := s.now.Add(host.clockOffset)
-	known := host.directory.copied
+	known, knownIDs := host.directory.copied, slices.Clone(host.directory.copiedIDs)
 	for _, queued := range host.directory.outbox {
 		_, known = known.DecideRequests([]Request{queued.Request}, Clock{Now: s.now, Offset: -host.clockOffset})
+		if known.Members[queued.ASN].HasRequest(queued.ID) {
+			knownIDs = append(knownIDs, queued.ID)
+		}
 	}
 	member := known.Members[asn]
 	key := s.generateKey()
-	request := NewRequest(fmt.Sprint(s.lastID), asn, localTime, host.directory.copied, known)
+	request := NewRequest(fmt.Sprint(s.lastID), asn, localTime, known)
 	certified := &Certification{Validity: Validity{localTime.Add(-time.Hour), localTime.Add(certificateLifetime)}}
+	certified.IsIssued = s.random.IntN(2) == 0
 	if s.random.IntN(2) == 0 {
 		certified.Prefixes = &[]netip.Prefix{netip.MustParsePrefix(fmt.Sprintf("10.%d.0.0/16", s.random.IntN(4)))}
 	}
@@ -172,18 +178,18 @@ func (s *simulation) queueCommand(host *simulatedHost, asn uint32, choice int) {
 		}
 		request.Certification = certified
 	}
-	host.directory.outbox = append(slices.Clip(host.directory.outbox), command{request, s.now})
+	host.directory.outbox = append(slices.Clip(host.directory.outbox), command{request, knownIDs})
 }
 
 // drainOutbox may crash before it has removed the committed requests.
 func (s *simulation) drainOutbox(host *simulatedHost) {
 	for _, queued := range host.directory.outbox {
 		events, _ := s.state.DecideRequests([]Request{queued.Request}, Clock{Now: s.now, Offset: -host.clockOffset})
-		s.applyToModel(queued)
+		s.applyToModel(queued, slices.ContainsFunc(events, func(event authority.Event) bool { return event.ID == queued.ID }))
 		s.commitEvents(events...)
 	}
 	if s.random.IntN(5) > 0 {
-		host.directory = simulatedDirectory{copied: s.state}
+		host.directory = simulatedDirectory{copied: s.state, copiedIDs: s.listDecisionIDs()}
 	}
 }
 
@@ -192,7 +198,7 @@ func (s *simulation) advanceRollover(asn uint32) {
 	switch len(member.keys) {
 	case 1:
 		key := s.generateKey()
-		member.keys = append(member.keys, key.SKI)
+		member.keys, member.decisionIDs = append(member.keys, key.SKI), append(member.decisionIDs, rolloverIDPrefix+key.SKI.String())
 		s.commitEvents(NewSuccessorCertification(asn, member.enrolment, key, s.now))
 	case 2:
 		replaced := member.keys[0]
@@ -207,69 +213,69 @@ func (m *modelMember) endEnrolment() {
 		m.endedKeys[ski.String()], m.endedKeys["enrolment "+m.enrolment.String()], m.endedTLSKey[m.tlsKey] = true, true, true
 	}
 	m.keys = nil
+	m.decisionIDs = slices.DeleteFunc(m.decisionIDs, func(id string) bool { return strings.HasPrefix(id, rolloverIDPrefix) })
 }
 
-func (s *simulation) applyToModel(c command) {
-	if s.isDecided[c.ID] {
+func (s *simulation) listDecisionIDs() (ids []string) {
+	for _, member := range s.members {
+		ids = append(ids, member.decisionIDs...)
+	}
+	return ids
+}
+
+// applyToModel uses hasEvent only for a superseded command, which counts as a decision if it has revoked something or moved a revocation.
+func (s *simulation) applyToModel(c command, hasEvent bool) {
+	m, certified := s.members[c.ASN], c.Certification
+	if slices.Contains(m.decisionIDs, c.ID) {
 		s.counts["repetitions"]++
 		return
 	}
-	s.isDecided[c.ID] = true
-	m, certified := s.members[c.ASN], c.Certification
+	isSuperseded := slices.ContainsFunc(m.decisionIDs, func(id string) bool { return !slices.Contains(c.knownIDs, id) })
 	isCurrent := len(m.keys) > 0 && m.enrolment == c.EnrolmentSKI
+	if hasEvent {
+		m.decisionIDs = append(m.decisionIDs, c.ID)
+	}
 	switch {
 	case certified == nil:
-		if isCurrent || c.issuedAt.After(m.admittedAt) {
+		require.True(s.t, hasEvent || isSuperseded, "a revocation must supersede the requests that other hosts have queued")
+		if isCurrent || !isSuperseded {
 			m.endEnrolment()
 			s.counts["revocations"]++
 		} else if len(m.keys) > 0 {
 			s.counts["spared enrolments"]++
 		}
 		m.endedKeys["enrolment "+c.EnrolmentSKI.String()] = true
-		if c.issuedAt.After(m.admittedAt) && c.issuedAt.After(m.revokedAt) {
-			m.revokedAt = c.issuedAt
+	case isSuperseded:
+		s.counts[map[bool]string{true: "overtaken changes", false: "overtaken enrolments"}[isCurrent]]++
+		if key := string(certified.TLSKey); certified.IsIssued && key != m.tlsKey {
+			m.endedTLSKey[key] = true
+			s.counts["overtaken TLS keys"]++
 		}
 	case isCurrent:
-		s.changeModel(m, c)
-		s.changeModelTLSKey(m, c)
-	case m.endedKeys["enrolment "+c.EnrolmentSKI.String()] || m.endedTLSKey[string(certified.TLSKey)] ||
-		c.issuedAt.Before(m.admittedAt) || c.issuedAt.Before(m.revokedAt):
-		m.endedTLSKey[string(certified.TLSKey)] = true
-		s.counts["overtaken enrolments"]++
-	default:
+		require.True(s.t, hasEvent, "a command cannot tell that its request is committed")
+		s.changeModel(m, certified)
+	case !m.endedKeys["enrolment "+c.EnrolmentSKI.String()] && !m.endedTLSKey[string(certified.TLSKey)]:
+		require.True(s.t, hasEvent, "an enrolment must supersede the requests that other hosts have queued")
 		if len(m.keys) == 0 {
-			m.prefixes, m.asns, m.prefixesAt, m.asnsAt = nil, []uint32{c.ASN}, c.issuedAt, c.issuedAt
+			m.prefixes, m.asns = nil, []uint32{c.ASN}
 		}
 		m.endEnrolment()
 		m.enrolment, m.keys, m.tlsKey = c.EnrolmentSKI, []model.SKI{certified.Key.SKI}, string(certified.TLSKey)
-		m.admittedAt, m.tlsKeyAt = c.issuedAt, c.issuedAt
-		m.prefixesAt, m.asnsAt = clock.SelectLater(m.prefixesAt, c.issuedAt), clock.SelectLater(m.asnsAt, c.issuedAt)
-		s.changeModel(m, c)
+		s.changeModel(m, certified)
 		s.counts["enrolments"]++
 	}
 }
 
-func (s *simulation) changeModel(m *modelMember, c command) {
-	if prefixes := c.Certification.Prefixes; prefixes != nil && !c.issuedAt.Before(m.prefixesAt) {
-		m.prefixes, m.prefixesAt = *prefixes, c.issuedAt
+func (s *simulation) changeModel(m *modelMember, certified *Certification) {
+	if certified.Prefixes != nil {
+		m.prefixes = *certified.Prefixes
 		s.counts["changes"]++
-	} else if prefixes != nil {
-		s.counts["overtaken changes"]++
 	}
-	if asns := c.Certification.ASNs; asns != nil && !c.issuedAt.Before(m.asnsAt) {
-		m.asns, m.asnsAt = *asns, c.issuedAt
+	if certified.ASNs != nil {
+		m.asns = *certified.ASNs
 	}
-}
-
-func (s *simulation) changeModelTLSKey(m *modelMember, c command) {
-	switch key := string(c.Certification.TLSKey); {
-	case key == m.tlsKey || m.endedTLSKey[key]:
-	case c.issuedAt.Before(m.tlsKeyAt):
-		m.endedTLSKey[key] = true
-		s.counts["overtaken TLS keys"]++
-	default:
-		m.endedTLSKey[m.tlsKey] = true
-		m.tlsKey, m.tlsKeyAt = key, c.issuedAt
+	if key := string(certified.TLSKey); key != m.tlsKey && !m.endedTLSKey[key] {
+		m.endedTLSKey[m.tlsKey], m.tlsKey = true, key
 		s.counts["replaced TLS keys"]++
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"pathseal.example/pathseal/internal/authority"
@@ -16,18 +17,17 @@ import (
 const suspicionResolution = time.Second
 
 // Request is one `federation certify`, `renew` or `revoke`. It may wait on its host while other hosts commit theirs,
-// so it changes only what no later request has decided.
+// so it applies only if the member has no decision that the host did not know. See journal/federation-log.md.
 type Request struct {
 	ID  string `json:"id"`
 	ASN uint32 `json:"asn"`
-	// RequestedAt is on the host's clock.
+	// RequestedAt is on the host's clock. It is where a revocation starts in the ledger.
 	RequestedAt time.Time `json:"requested_at"`
-	// IsImported means that RequestedAt is from a file of an earlier release. Any host may have written that, so Clock.Offset does not apply.
+	// IsImported means that the request is a file of an earlier release. That has no KnownDecisions, so RequestedAt orders it.
+	// Any host may have written it, so Clock.Offset does not apply.
 	IsImported bool `json:"-"`
-	// Supersedes is the member's latest committed decision that the host knew, and PreviousID its latest request that had an effect.
-	// The request follows both, whatever a clock says.
-	Supersedes time.Time `json:"supersedes,omitzero"`
-	PreviousID string    `json:"previous_id,omitempty"`
+	// KnownDecisions is the result of Member.listDecisions on the host, after its queued requests.
+	KnownDecisions []string `json:"known_decisions,omitempty"`
 	// EnrolmentSKI is that of Certification.Key. In a revocation it is the enrolment that the host knew, if any.
 	EnrolmentSKI model.SKI `json:"enrolment_ski,omitzero"`
 	// A request without Certification and ImportedEnd is a revocation.
@@ -37,16 +37,19 @@ type Request struct {
 	FormerTLSKeys []TLSKey `json:"former_tls_keys,omitempty"`
 }
 
-// NewRequest returns a revocation of member asn. projected is committed with the host's queued requests.
-func NewRequest(id string, asn uint32, requestedAt time.Time, committed, projected State) Request {
-	member := projected.Members[asn]
-	request := Request{
-		ID: id, ASN: asn, RequestedAt: requestedAt, Supersedes: committed.Members[asn].getLastDecisionTime(), EnrolmentSKI: member.Enrolment.SKI,
-	}
-	if len(member.Requests) > 0 {
-		request.PreviousID = member.Requests[len(member.Requests)-1].Value
-	}
-	return request
+// NewRequest returns a revocation of member asn. known includes the host's queued requests.
+func NewRequest(id string, asn uint32, requestedAt time.Time, known State) Request {
+	member := known.Members[asn]
+	return Request{ID: id, ASN: asn, RequestedAt: requestedAt, KnownDecisions: member.listDecisions(), EnrolmentSKI: member.Enrolment.SKI}
+}
+
+// isSuperseded reports whether member has a decision that the request's host did not know.
+// A host with a wrong clock cannot predict the serial numbers that its queued requests yield, so those count by their IDs alone.
+func (r Request) isSuperseded(member Member) bool {
+	return slices.ContainsFunc(member.listDecisions(), func(decision string) bool {
+		isImplied := member.Enrolment.HasRequestedSerials && strings.HasPrefix(decision, serialDecisionPrefix)
+		return !isImplied && !slices.Contains(r.KnownDecisions, decision)
+	})
 }
 
 // Certification is what a Request certifies.
@@ -54,6 +57,8 @@ type Certification struct {
 	Key Key `json:"key"`
 	// TLSKey is optional.
 	TLSKey TLSKey `json:"tls_key,omitempty"`
+	// IsIssued means that the certificates leave the host before the commit, so TLSKey must be revoked if the request is superseded.
+	IsIssued bool `json:"is_issued,omitempty"`
 	// Prefixes and ASNs are nil to keep the member's. A member that is not certified then gets only its own ASN.
 	Prefixes *[]netip.Prefix `json:"prefixes,omitempty"`
 	ASNs     *[]uint32       `json:"asns,omitempty"`
@@ -83,7 +88,9 @@ type Clock struct {
 type decision struct {
 	Request
 	member Member
-	// decidedAt orders the request among those of all hosts.
+	// requestedAt is Request.RequestedAt on the repository's clock.
+	requestedAt time.Time
+	// decidedAt follows every time in member, unless the request is imported.
 	decidedAt time.Time
 	events    []authority.Event
 }
@@ -101,26 +108,32 @@ func (s State) DecideRequests(requests []Request, now Clock) (events []authority
 
 func (s State) decideRequest(request Request, now Clock) []authority.Event {
 	d := decision{Request: request, member: s.Members[request.ASN]}
-	if _, isDecided := d.member.findRequest(request.ID); isDecided {
+	if d.member.HasRequest(request.ID) {
 		return nil
 	}
 	if request.IsImported {
 		now.Offset = 0
 	}
 	// A clock that was ahead at the request and has been corrected since must not put a future time into the state.
-	requestedAt := clock.SelectEarlier(request.RequestedAt.Add(now.Offset), now.Now)
-	previousAt, _ := d.member.findRequest(request.PreviousID)
-	d.decidedAt = clock.SelectLater(requestedAt, clock.SelectLater(request.Supersedes, previousAt).Add(time.Microsecond)).Round(0).UTC()
-	if request.ImportedEnd != nil {
+	d.requestedAt = clock.SelectEarlier(request.RequestedAt.Add(now.Offset), now.Now).Round(0).UTC()
+	d.decidedAt = clock.SelectLater(now.Now, d.member.getLastDecisionTime().Add(time.Microsecond)).Round(0).UTC()
+	switch {
+	case request.ImportedEnd != nil:
 		d.importEnd(*request.ImportedEnd)
 		return d.events
-	} else if request.Certification == nil {
+	case request.IsImported:
+		d.decidedAt = d.requestedAt
+	case request.Certification != nil && request.isSuperseded(d.member):
+		d.revokeIssuedTLSKey(*request.Certification)
+		return d.events
+	}
+	if request.Certification == nil {
 		d.revokeMember()
 		return d.events
 	}
 	certified := *request.Certification
 	if certified.Validity.NotBefore.After(now.Now) {
-		shift := requestedAt.Sub(request.RequestedAt).Truncate(time.Second)
+		shift := d.requestedAt.Sub(request.RequestedAt).Truncate(time.Second)
 		certified.Validity = Validity{certified.Validity.NotBefore.Add(shift), certified.Validity.NotAfter.Add(shift)}
 	}
 	if d.member.IsEnrolledAs(request.EnrolmentSKI) {
@@ -150,7 +163,6 @@ func (d *decision) isLatestAdmission() bool {
 
 func (d *decision) enrolMember(certified Certification) {
 	if d.member.IsKeyEnded(certified.Key.SKI, d.EnrolmentSKI) || d.member.IsTLSKeyRevoked(certified.TLSKey) || !d.isLatestAdmission() {
-		d.revokeSupersededTLSKey(certified.TLSKey)
 		return
 	}
 	enrolled := certification{Key: certified.Key, Prefixes: d.member.Enrolment.Prefixes.Value, ASNs: d.member.Enrolment.ASNs.Value,
@@ -174,9 +186,9 @@ func (d *decision) changeEnrolment(certified Certification) {
 		d.addEvent(ledger.Entry{Kind: kind, EnrolmentSKI: d.EnrolmentSKI, OccurredAt: decidedAt}, data)
 	}
 	// Such a key is from a rollover that a recovery has lost. A later request may have confirmed the current key, whose end would be final.
-	isSuperseded := slices.ContainsFunc(d.member.Requests, func(other Setting[string]) bool { return other.DecidedAt.After(d.decidedAt) })
+	hasLaterRequest := slices.ContainsFunc(d.member.Requests, func(other Setting[string]) bool { return other.DecidedAt.After(d.decidedAt) })
 	if key := certified.Key; !enrolment.HasKey(key.SKI) && !d.member.IsKeyEnded(key.SKI, d.EnrolmentSKI) &&
-		d.decidedAt.After(enrolment.Keys.DecidedAt) && !isSuperseded {
+		d.decidedAt.After(enrolment.Keys.DecidedAt) && !hasLaterRequest {
 		d.addEvent(ledger.Entry{Kind: ledger.KindMemberCertified, SKI: key.SKI, EnrolmentSKI: d.EnrolmentSKI}, certification{Key: key})
 		for _, replaced := range enrolment.Keys.Value {
 			d.addEvent(ledger.Entry{Kind: ledger.KindCAKeyReplaced, SKI: replaced.SKI}, nil)
@@ -188,20 +200,19 @@ func (d *decision) changeEnrolment(certified Certification) {
 	if setAt := d.decidedAt.Add(-certified.ASNsAge); certified.ASNs != nil && setAt.After(enrolment.ASNs.DecidedAt) {
 		addChange(kindASNsSet, setAt, *certified.ASNs)
 	}
-	if certified.Validity.NotAfter.After(enrolment.Validity.NotAfter) {
+	if !d.IsImported || certified.Validity.NotAfter.After(enrolment.Validity.NotAfter) { // The command waits for an event with its ID.
 		addChange(kindRenewed, d.decidedAt, certified.Validity)
 	}
-	if enrolment.TLSKeySetAt.After(d.decidedAt) {
-		d.revokeSupersededTLSKey(certified.TLSKey)
-	} else if d.decidedAt.After(d.member.AdmittedAt) && !d.member.IsTLSKeyRevoked(certified.TLSKey) {
+	if !d.member.IsTLSKeyRevoked(certified.TLSKey) {
 		d.setTLSKey(certified.TLSKey)
 	}
 }
 
-// revokeSupersededTLSKey revokes key unless it is the member's, because the command has already issued a certificate for it.
-func (d *decision) revokeSupersededTLSKey(key TLSKey) {
-	if !d.member.HasTLSKey(key) {
-		d.revokeTLSKeys(key)
+// revokeIssuedTLSKey spares the TLS authority of a superseded request if that is the member's, or may be because none is recorded.
+func (d *decision) revokeIssuedTLSKey(certified Certification) {
+	mayBeCurrent := d.member.HasTLSKey(certified.TLSKey) || len(d.member.TLSKeys) == 0 && d.member.IsEnrolledAs(d.EnrolmentSKI)
+	if certified.IsIssued && !mayBeCurrent {
+		d.revokeTLSKeys(certified.TLSKey)
 	}
 }
 
@@ -223,26 +234,32 @@ func (d *decision) revokeTLSKeys(keys ...TLSKey) {
 	}
 }
 
-// revokeMember revokes the enrolment that the request names, and the latest one unless that is later than the request.
+// revokeMember revokes the enrolment that the request names. It spares another one that the request's host did not know.
 func (d *decision) revokeMember() {
+	coversLatest := d.member.IsEnrolledAs(d.EnrolmentSKI) || !d.isSuperseded(d.member)
+	if d.IsImported {
+		coversLatest = d.decidedAt.After(d.member.AdmittedAt)
+	}
 	d.revokeEnrolment(d.EnrolmentSKI)
-	if d.member.Enrolment.SKI != d.EnrolmentSKI && d.decidedAt.After(d.member.AdmittedAt) {
+	if !coversLatest {
+		d.revokeTLSKeys(slices.DeleteFunc(slices.Clone(d.FormerTLSKeys), d.member.HasTLSKey)...)
+		return
+	}
+	if d.member.Enrolment.SKI != d.EnrolmentSKI {
 		d.revokeEnrolment(d.member.Enrolment.SKI)
 	}
-	if d.decidedAt.After(d.member.AdmittedAt) {
-		d.revokeTLSKeys(slices.Concat(d.member.TLSKeys, d.FormerTLSKeys)...)
-	} else {
-		d.revokeTLSKeys(slices.DeleteFunc(slices.Clone(d.FormerTLSKeys), d.member.HasTLSKey)...)
-	}
+	d.revokeTLSKeys(slices.Concat(d.member.TLSKeys, d.FormerTLSKeys)...)
 	if d.isLatestAdmission() {
 		d.addEvent(ledger.Entry{Kind: kindExcluded}, nil)
 	}
 }
 
 func (d *decision) revokeEnrolment(ski model.SKI) {
-	entry := ledger.Entry{Kind: ledger.KindMemberRevoked, EnrolmentSKI: ski}
-	if index := d.member.findEndedEnrolment(ski); index >= 0 {
-		if d.member.EndedEnrolments[index].EndedAt.Sub(d.decidedAt) <= suspicionResolution {
+	entry := ledger.Entry{Kind: ledger.KindMemberRevoked, EnrolmentSKI: ski, OccurredAt: d.requestedAt}
+	if d.member.IsEnrolledAs(ski) && !d.IsImported {
+		entry.OccurredAt = clock.SelectLater(d.requestedAt, d.member.AdmittedAt)
+	} else if index := d.member.findEndedEnrolment(ski); index >= 0 {
+		if d.member.EndedEnrolments[index].EndedAt.Sub(d.requestedAt) <= suspicionResolution {
 			return
 		}
 		entry.ID = d.ID // With an ID, the ledger moves the start of the recorded revocation to this earlier request.

@@ -30,7 +30,7 @@ func newRequestFixture(t *testing.T) *requestFixture {
 // createRevocation returns the request of a host whose copy is known.
 func (f *requestFixture) createRevocation(known State) Request {
 	f.now = f.now.Add(time.Hour)
-	return NewRequest(f.generateKey().SKI.String(), requestASN, f.now, known, known)
+	return NewRequest(f.generateKey().SKI.String(), requestASN, f.now, known)
 }
 
 func (f *requestFixture) createCertification(ski model.SKI) Request {
@@ -110,28 +110,35 @@ func TestRenewalOfEitherKeyDoesNotEndARollover(t *testing.T) {
 	f.requireKeys(current, staged)
 }
 
-func TestQueuedRenewalOfAReplacedKeyAppliesToItsSuccessor(t *testing.T) {
-	f := newRequestFixture(t)
-	queued := f.createCertification(f.enrolmentSKI)
-	ski := f.completeRollover()
-	f.commitRequests(queued)
-	f.requireKeys(ski)
-	require.WithinDuration(t, queued.Certification.Validity.NotAfter, f.state.Members[requestASN].Enrolment.Validity.NotAfter, 0)
+func TestQueuedCertificationHasNoEffectAfterADecisionThatItDidNotKnow(t *testing.T) {
+	for name, decide := range map[string]func(*requestFixture){
+		"rollover": func(f *requestFixture) { f.completeRollover() },
+		"renewal by the member": func(f *requestFixture) {
+			f.commitEvents(NewRenewal(requestASN, f.state.Members[requestASN], Validity{f.now, f.now.Add(2 * certificateLifetime)}, f.now))
+		},
+		"revocation in a seed": func(f *requestFixture) {
+			f.state = State{Members: map[uint32]Member{requestASN: {Enrolment: Enrolment{SKI: f.enrolmentSKI}, RevokedAt: f.now.Add(-time.Minute)}}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRequestFixture(t)
+			queued := f.createCertification(f.generateKey().SKI)
+			queued.EnrolmentSKI = queued.Certification.Key.SKI
+			decide(f)
+			require.Empty(t, f.commitRequests(queued))
+		})
+	}
 }
 
 func TestRevocationStartsAtTheFirstCommandOfAnyHost(t *testing.T) {
-	for name, test := range map[string]struct{ isRepeatedAtFirstHost, isEnrolledAgain, firstHostLacksMember bool }{
-		"repeated at the standby":    {},
-		"repeated and enrolled":      {isEnrolledAgain: true},
-		"twice, then enrolled":       {isRepeatedAtFirstHost: true, isEnrolledAgain: true},
-		"directory lacks the member": {firstHostLacksMember: true},
+	for name, test := range map[string]struct{ isRepeatedAtFirstHost, isEnrolledAgain bool }{
+		"repeated at the standby": {},
+		"repeated and enrolled":   {isEnrolledAgain: true},
+		"twice, then enrolled":    {isRepeatedAtFirstHost: true, isEnrolledAgain: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newRequestFixture(t)
 			revokedSKI, known := f.enrolmentSKI, f.state
-			if test.firstHostLacksMember {
-				known = State{}
-			}
 			queued := []Request{f.createRevocation(known)}
 			if test.isRepeatedAtFirstHost {
 				queued = append(queued, f.createRevocation(known))

@@ -67,6 +67,8 @@ type Enrolment struct {
 	Validity Validity          `json:"validity"`
 	// TLSKeySetAt is the time of the decision that set Member.TLSKeys, or zero if an earlier release made it.
 	TLSKeySetAt time.Time `json:"tls_key_set_at,omitzero"`
+	// HasRequestedSerials means that a Request has made the latest change of a serial number in Keys.
+	HasRequestedSerials bool `json:"has_requested_serials,omitempty"`
 }
 
 // Setting is a value with the time of the decision that set it.
@@ -196,13 +198,26 @@ func (m Member) CheckRenewal(key TLSKey, now time.Time) error {
 
 func (k TLSKey) isEqual(other TLSKey) bool { return bytes.Equal(k, other) }
 
-func (m Member) findRequest(id string) (decidedAt time.Time, isDecided bool) {
+// HasRequest reports whether the Request id has had an effect.
+func (m Member) HasRequest(id string) bool {
+	return slices.ContainsFunc(m.Requests, func(request Setting[string]) bool { return request.Value == id })
+}
+
+const serialDecisionPrefix = "serial-"
+
+// listDecisions returns the IDs of the member's requests, and names for the decisions that have none: a serial number changes with
+// a renewal or a rollover, and a seed has only the certificates and the revocations.
+func (m Member) listDecisions() (names []string) {
 	for _, request := range m.Requests {
-		if request.Value == id {
-			return request.DecidedAt, true
-		}
+		names = append(names, request.Value)
 	}
-	return time.Time{}, false
+	for _, key := range m.Enrolment.Keys.Value {
+		names = append(names, fmt.Sprintf("%s%x", serialDecisionPrefix, bytes.TrimLeft(key.Serial, "\x00")))
+	}
+	if !m.IsCertified() && m.RevokedAt.After(m.AdmittedAt) {
+		names = append(names, "revoked-"+m.Enrolment.SKI.String())
+	}
+	return names
 }
 
 func (m Member) getLastDecisionTime() (latest time.Time) {
@@ -211,6 +226,9 @@ func (m Member) getLastDecisionTime() (latest time.Time) {
 		m.AdmittedAt, m.RevokedAt, enrolment.Keys.DecidedAt, enrolment.Prefixes.DecidedAt, enrolment.ASNs.DecidedAt, enrolment.TLSKeySetAt,
 	} {
 		latest = clock.SelectLater(latest, decidedAt)
+	}
+	for _, request := range m.Requests {
+		latest = clock.SelectLater(latest, request.DecidedAt)
 	}
 	return latest
 }

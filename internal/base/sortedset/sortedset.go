@@ -85,6 +85,16 @@ func checkRepeatedItems[T any](set []T, changes []Change[T], compare func(T, T) 
 	return nil
 }
 
+// isAscending reports whether changes are sorted and have distinct items, as those of Diff do.
+func isAscending[T any](changes []Change[T], compare func(T, T) int) bool {
+	for index := 1; index < len(changes); index++ {
+		if compare(changes[index-1].Item, changes[index].Item) >= 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // Apply returns the set that results from changes in their order, and overwrites changes.
 // It never modifies set, and returns set itself if there is no net effect.
 func Apply[T comparable](set []T, changes []Change[T], compare func(T, T) int) ([]T, error) {
@@ -93,10 +103,12 @@ func Apply[T comparable](set []T, changes []Change[T], compare func(T, T) int) (
 
 // ApplyOrReuse is Apply, but returns candidate, without allocating, if that equals the result.
 func ApplyOrReuse[T comparable](set []T, changes []Change[T], compare func(T, T) int, candidate []T) ([]T, error) {
-	if err := checkRepeatedItems(set, changes, compare); err != nil {
-		return nil, err
+	if !isAscending(changes, compare) {
+		if err := checkRepeatedItems(set, changes, compare); err != nil {
+			return nil, err
+		}
+		changes = Minimize(changes, compare)
 	}
-	changes = Minimize(changes, compare)
 	if len(changes) == 0 {
 		return set, nil
 	}

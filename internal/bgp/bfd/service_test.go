@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -58,6 +59,19 @@ func connectSessions(
 		}
 	}
 	return local, remote
+}
+
+func TestWorkerRaisesItsPriority(t *testing.T) {
+	runtime.LockOSThread() // The thread ends with the test.
+	if err := syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), workerNiceness); err != nil {
+		t.Skip("the process may not raise a priority:", err)
+	}
+	require.NoError(t, syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), 15))
+	service := startService(t)
+	connectSessions(t, service, startService(t), pickLoopbackAddress(), 255)
+	priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, service.worker.command.Process.Pid)
+	require.NoError(t, err)
+	require.Equal(t, workerNiceness, 20-priority)
 }
 
 func TestSessionsShareALocalAddressAndStopWithoutFailure(t *testing.T) {

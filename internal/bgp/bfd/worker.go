@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -12,6 +13,9 @@ import (
 
 // workerName is the argument 0 that makes this executable run as the worker process.
 const workerName = "pathseal-bfd"
+
+// workerNiceness replaces the router's. With that of a lab's routers, a busy host kept workers waiting beyond a detection time.
+const workerNiceness = -5
 
 // ShutdownDelay is how long sessions outlast their Service or its process, so that a peer sees its BGP connection close
 // before AdminDown. In the other order FRR 8.4 retains no route. It is below the 0.5 s within which a
@@ -39,8 +43,21 @@ func init() {
 	if len(os.Args) == 1 && os.Args[0] == workerName {
 		// A signal to the process group is meant for the parent, whose exit closes the pipes.
 		signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM, syscall.SIGPIPE)
+		raisePriority()
 		serveRequests(os.Stdin, os.Stdout)
 		os.Exit(0)
+	}
+}
+
+// raisePriority gives every thread workerNiceness, unless it has a lower one or the process lacks CAP_SYS_NICE. New threads inherit it.
+func raisePriority() {
+	const priorityOfNicenessZero = 20 // The system call getpriority returns this minus the niceness.
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		threadID, _ := strconv.Atoi(thread.Name())
+		if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, threadID); err == nil && priorityOfNicenessZero-priority > workerNiceness {
+			_ = syscall.Setpriority(syscall.PRIO_PROCESS, threadID, workerNiceness)
+		}
 	}
 }
 

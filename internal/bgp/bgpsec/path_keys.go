@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 )
-
-// pathKeyLength is the length of one record of bgp.Attributes.PathKeys: an ASN and an SKI.
-const pathKeyLength = 4 + len(model.SKI{})
 
 // AppendPathKey appends one record of bgp.Attributes.PathKeys.
 func AppendPathKey(dst []byte, id model.KeyID) []byte {
@@ -18,10 +16,11 @@ func AppendPathKey(dst []byte, id model.KeyID) []byte {
 
 // ParsePathKeys appends the keys in value to dst. An error means treat-as-withdraw.
 func ParsePathKeys(dst []model.KeyID, value []byte) ([]model.KeyID, error) {
-	if len(value)%pathKeyLength != 0 || len(value) > MaxHops*pathKeyLength {
-		return dst, fmt.Errorf("path keys have %d bytes, expected at most %d records of %d bytes", len(value), MaxHops, pathKeyLength)
+	if len(value)%bgp.PathKeyLength != 0 || len(value) > bgp.MaxPathKeyCount*bgp.PathKeyLength {
+		return dst, fmt.Errorf("path keys have %d bytes, expected at most %d records of %d bytes",
+			len(value), bgp.MaxPathKeyCount, bgp.PathKeyLength)
 	}
-	for record := range slices.Chunk(value, pathKeyLength) {
+	for record := range slices.Chunk(value, bgp.PathKeyLength) {
 		dst = append(dst, model.KeyID{ASN: binary.BigEndian.Uint32(record), SKI: model.SKI(record[4:])})
 	}
 	return dst, nil

@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/bgp"
 )
 
 func FuzzParsePathKeys(f *testing.F) {
-	for _, length := range []int{0, 1, pathKeyLength, MaxHops * pathKeyLength, (MaxHops + 1) * pathKeyLength} {
+	for _, length := range []int{0, 1, bgp.PathKeyLength, MaxHops * bgp.PathKeyLength, (MaxHops + 1) * bgp.PathKeyLength} {
 		f.Add(bytes.Repeat([]byte{7}, length))
 	}
 	f.Fuzz(func(t *testing.T, value []byte) {

@@ -86,7 +86,7 @@ func (t *TrustAnchor) SubmitRequests(ctx context.Context) error {
 	commit := func(ctx context.Context, decide decideFunc) (federation.State, error) {
 		return commitToLog(ctx, log, decide)
 	}
-	if err := submitRequests(ctx, commit, queued, t.getClock, func(error) {}); err != nil { // IssueCertificate reports a refusal.
+	if err := submitRequests(ctx, commit, queued, t.getClock, func(error) {}); err != nil { // IsCommitted shows a refusal.
 		return err
 	}
 	_ = t.directory.storeState(log.GetView().State, queued) // The log ignores a request that it has decided.
@@ -114,9 +114,9 @@ func (t *TrustAnchor) ProjectState() (projection Projection, err error) {
 	return projection, err
 }
 
-// IsCommitted reports whether the outbox has no request that still changes member asn.
-func (p Projection) IsCommitted(asn uint32) bool {
-	return slices.Equal(p.Members[asn].Requests, p.committed.Members[asn].Requests)
+// IsCommitted reports whether the request id for member asn has had its effect, and has not only been queued.
+func (p Projection) IsCommitted(asn uint32, id string) bool {
+	return p.committed.Members[asn].HasRequest(id)
 }
 
 // CheckMemberFiles returns an error if the projection lacks a request for member asn, because its file is invalid.
@@ -171,20 +171,19 @@ func ParseMemberRequest(requestPEM []byte, asn uint32) (key MemberKey, err error
 
 // Admission is the input of QueueCertification.
 type Admission struct {
+	// ID names the request. It is empty for a random one.
+	ID  string
 	ASN uint32
 	Key MemberKey
 	// Prefixes and AdditionalASNs are nil to keep the member's.
 	Prefixes       *[]netip.Prefix
 	AdditionalASNs *[]uint32
-	// TLSKey and FormerTLSKeys are those of federation.Request.
+	// TLSKey, FormerTLSKeys and IsIssued are those of federation.Request.
 	TLSKey        federation.TLSKey
 	FormerTLSKeys []federation.TLSKey
+	IsIssued      bool
 	// Lifetime is zero for the default.
 	Lifetime time.Duration
-}
-
-func (p Projection) newRequest(asn uint32) federation.Request {
-	return federation.NewRequest(rand.Text(), asn, time.Now().UTC(), p.committed, p.State)
 }
 
 // QueueCertification checks admission against known, and stores its request. It returns the result of IssueCertificate
@@ -194,10 +193,12 @@ func (t *TrustAnchor) QueueCertification(known Projection, admission Admission) 
 	if member := known.Members[asn]; member.IsKeyEnded(key.SKI, key.EnrolmentSKI) {
 		return nil, config.InputErrorf("key %s has been revoked; AS%d must create a new one", key.SKI, asn)
 	}
-	request := known.newRequest(asn)
+	request := federation.NewRequest(cmp.Or(admission.ID, rand.Text()), asn, time.Now().UTC(), known.State)
 	issuedAt := request.RequestedAt.Add(t.getClock().Offset).Truncate(time.Second)
 	validity := publisher.ComputeValidity(issuedAt, cmp.Or(admission.Lifetime, memberLifetime))
-	certified := federation.Certification{Key: key.Key, TLSKey: admission.TLSKey, Validity: federation.Validity(validity)}
+	certified := federation.Certification{
+		Key: key.Key, TLSKey: admission.TLSKey, IsIssued: admission.IsIssued, Validity: federation.Validity(validity),
+	}
 	if admission.Prefixes != nil {
 		prefixes := listPrefixes(rpki.NewResources(nil, *admission.Prefixes))
 		certified.Prefixes = &prefixes
@@ -236,10 +237,10 @@ func (t *TrustAnchor) IssueCertificate(state federation.State, asn uint32, ski m
 	return ca.EncodePEM(ca.PEMCertificate, certificate.Raw), nil
 }
 
-// QueueRevocation stores the request to revoke, for good, every CA key and TLS authority that has been certified for asn.
+// QueueRevocation stores the request to revoke, for good, the enrolment of asn in known, with its TLS authorities.
 // tlsKeys lists the TLS authorities that this host has recorded. The member can enrol again with new keys.
 func (t *TrustAnchor) QueueRevocation(known Projection, asn uint32, tlsKeys ...federation.TLSKey) error {
-	request := known.newRequest(asn)
+	request := federation.NewRequest(rand.Text(), asn, time.Now().UTC(), known.State)
 	request.FormerTLSKeys = tlsKeys
 	return writeVersionedJSON(t.directory.formatRequestPath(request), request)
 }

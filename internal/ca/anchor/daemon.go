@@ -175,7 +175,7 @@ func (a *anchorDaemon) reconcileState(ctx context.Context) error {
 	defer a.reconcileMutex.Unlock()
 	queued, invalid := a.directory.readOutbox(a.keys.stored.Certificate)
 	ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, invalid.joinErrors(""))
-	// The ledger's view has the clock offset, without which a queued request would be ordered by this host's clock.
+	// The ledger's view has the clock offset, without which a decision would be dated by this host's clock.
 	if view := a.log.GetView(); a.members == nil && (!view.IsRead || view.Revision == 0 || !a.Ledger.GetView().IsRead) {
 		return nil // The first read-back, or the first read of the log or the ledger, calls again.
 	}
@@ -195,6 +195,11 @@ func (a *anchorDaemon) reconcileState(ctx context.Context) error {
 		queued = nil // Only this process has decided them.
 	}
 	state := a.getState()
+	for _, request := range queued {
+		if !request.IsImported && !state.Members[request.ASN].HasRequest(request.ID) {
+			a.Daemon.Logger.Warn("a queued request has had no effect", "asn", request.ASN, "requested_at", request.RequestedAt)
+		}
+	}
 	err = a.stateWriter.RunWrite(string(a.directory), func() error {
 		return errors.Join(a.directory.storeReplicas(a.Settings.Repository), a.directory.storeState(state, queued))
 	})

@@ -120,7 +120,7 @@ func (d membersDirectory) readOutbox(anchor *rpki.Certificate) (queued []queuedR
 	return append(released.listRequests(), sortRequests(queued)...), invalid
 }
 
-// sortRequests orders requests by time, but never before the one that they follow.
+// sortRequests orders requests by time, but never before one that they know.
 func sortRequests(requests []queuedRequest) (sorted []queuedRequest) {
 	slices.SortFunc(requests, func(x, y queuedRequest) int {
 		return cmp.Or(x.RequestedAt.Compare(y.RequestedAt), cmp.Compare(x.ID, y.ID))
@@ -133,7 +133,9 @@ func sortRequests(requests []queuedRequest) (sorted []queuedRequest) {
 	addRequest = func(id string) {
 		if request, isUnsorted := unsorted[id]; isUnsorted {
 			delete(unsorted, id)
-			addRequest(request.PreviousID)
+			for _, previousID := range request.KnownDecisions {
+				addRequest(previousID)
+			}
 			sorted = append(sorted, request)
 		}
 	}

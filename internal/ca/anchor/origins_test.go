@@ -69,13 +69,13 @@ func (f *originsFixture) certifyMember(key crypto.Signer, prefixTexts ...string)
 	certificate := testutil.Must(f.anchor.IssueCACertificate(key.Public(), template))
 	f.member = &rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: f.anchor.Certificate.RepositoryURI + "member.cer"}
 	request := releasedCertificate{Certificate: certificate}.convertToRequest().Request
-	request.Certification.PrefixesAge, request.Certification.ASNsAge = 0, 0
+	request.IsImported, request.Certification.PrefixesAge, request.Certification.ASNsAge = false, 0, 0
 	f.decideRequest(request)
 }
 
 func (f *originsFixture) decideRequest(request federation.Request) {
-	latest := federation.NewRequest(rand.Text(), originsASN, f.now, f.state, f.state)
-	request.ID, request.RequestedAt, request.Supersedes = latest.ID, latest.RequestedAt, latest.Supersedes
+	latest := federation.NewRequest(rand.Text(), originsASN, f.now, f.state)
+	request.ID, request.RequestedAt, request.KnownDecisions = latest.ID, latest.RequestedAt, latest.KnownDecisions
 	_, f.state = f.state.DecideRequests([]federation.Request{request}, federation.Clock{Now: f.now})
 }
 

@@ -16,6 +16,7 @@ import (
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/lease"
 	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/ca/tlsrevocation"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/durable"
@@ -41,6 +42,9 @@ type host struct {
 	limiter    requestLimiter
 	// filesChanged wakes runReplication.
 	filesChanged chan struct{}
+	// lastChanges and possibleLossCount are those of observePossibleLoss.
+	lastChanges       *api.MemberChanges
+	possibleLossCount notify.Counter
 
 	// lifetime ends with the daemon's tasks, and running counts the goroutines of the tenants.
 	lifetime context.Context
@@ -162,6 +166,7 @@ func (h *host) runWatch(ctx context.Context) error {
 
 // applyChanges reads the trust material once for all CAs, and makes a superseded process stop them at once.
 func (h *host) applyChanges(ctx context.Context, changes api.MemberChanges) error {
+	h.observePossibleLoss(changes)
 	if changes.HostingLease != h.lease.GetStatus().LeaseID {
 		h.lease.RequestUpdate()
 	}
@@ -172,11 +177,11 @@ func (h *host) applyChanges(ctx context.Context, changes api.MemberChanges) erro
 	if err != nil {
 		return err
 	}
-	if err := h.Daemon.Credentials.ApplyTrustUpdate(trust.TLSUpdate); err != nil {
-		h.Daemon.Logger.Warn("TLS trust update failed", "error", err)
+	if err = tlsrevocation.ExchangeUpdate(ctx, h.Daemon, trust, h.repository.PushTrust); err != nil {
+		trust.Hash = "" // The next call repeats the exchange.
 	}
 	h.trust.Store(&trust)
-	return nil
+	return err
 }
 
 func (h *host) getTenant(asn uint32) *tenant {

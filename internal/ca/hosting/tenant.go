@@ -117,7 +117,10 @@ func (t *tenant) runTerm(ctx context.Context, current *term) error {
 		return errRevoked
 	}
 	if current.isStandby {
+		var holding sync.WaitGroup
+		holding.Go(func() { t.holdLogs(ctx) })
 		t.serveStopped(ctx, nil)
+		holding.Wait()
 		return nil
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -64,9 +64,8 @@ func (m *member) handleASPAChange(request *http.Request, input api.ASPAChange) (
 	}
 	event := memberlog.Author{Member: m.Settings.ASN, Actor: httpapi.GetCaller(request).String()}.ChangeASPA(next)
 	err = m.commitPlan(ctx, func(latest memberlog.State) ([]authority.Event, error) {
-		if current := latest.ASPAs.GetRecord(next.Customer); current.Equal(next) {
-			return nil, nil
-		} else if !current.Equal(previous) { // The assessment is outdated.
+		// Even an equal record is committed, so that it supersedes an earlier change that a recovery has lost and a holder returns.
+		if current := latest.ASPAs.GetRecord(next.Customer); !current.Equal(next) && !current.Equal(previous) { // The assessment is outdated.
 			return nil, httpapi.Errorf(http.StatusPreconditionFailed, "the ASPA of AS%d has changed meanwhile; repeat the command", next.Customer)
 		}
 		return []authority.Event{event}, nil

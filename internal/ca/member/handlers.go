@@ -107,12 +107,13 @@ func (m *member) submitRequest(request *http.Request, apply func(actor string, n
 	deadline := time.Now().Add(ca.RecordTimeout)
 	m.waitForRecovery(ctx)
 	var refusal error
+	var recordCount int
 	err := m.saveInput(ctx, func(now time.Time) {
 		if ctx.Err() == nil {
+			m.awaitedRecordCounts = append(m.awaitedRecordCounts, &recordCount)
 			refusal = apply(httpapi.GetCaller(request).String(), now)
 		}
 	})
-	recordCount := readLocked(m, func() int { return m.recordCount })
 	isDurable := func() bool {
 		return m.acknowledgedRecordCount >= max(recordCount, 1) && (isRecorded == nil || isRecorded())
 	}

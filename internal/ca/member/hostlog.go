@@ -39,12 +39,6 @@ const (
 	reloadCommitTimeout = 3 * time.Second
 )
 
-// appliedVersion is the content of ca.AppliedVersionFileName.
-type appliedVersion struct {
-	EnrolmentSKI model.SKI `json:"enrolment_ski"`
-	memberlog.Version
-}
-
 // hostLog is the member's log as one host follows it, active or standby, and the host's configuration as a source of its events.
 // It is safe for concurrent use.
 type hostLog struct {
@@ -61,8 +55,8 @@ type hostLog struct {
 
 	// mutex serializes the changes of the applied version.
 	mutex       sync.Mutex
-	applied     appliedVersion
-	appliedFile *ca.StateFile[appliedVersion]
+	applied     ca.AppliedVersion
+	appliedFile *ca.StateFile[ca.AppliedVersion]
 
 	unseeded unseededState
 }
@@ -72,7 +66,7 @@ func openHostLog(n *ca.Node) (h *hostLog, err error) {
 	h = &hostLog{
 		node: n, author: memberlog.Author{Member: n.Settings.ASN, Actor: memberlog.ActorConfiguration},
 		queued: make(chan struct{}, 1), changed: make(chan struct{}, 1),
-		appliedFile: ca.NewStateFile[appliedVersion](n.Settings, ca.AppliedVersionFileName, n.Daemon.Alarms, alarmConfigNotSaved),
+		appliedFile: ca.NewStateFile[ca.AppliedVersion](n.Settings, ca.AppliedVersionFileName, n.Daemon.Alarms, alarmConfigNotSaved),
 	}
 	h.Log, err = logclient.Open(logclient.Options[memberlog.State]{
 		ID: authority.ID{ASN: n.Settings.ASN, Enrolment: n.GetEnrolmentSKI()}, Fold: memberlog.Fold{}, Repository: n.Repository,
@@ -91,7 +85,7 @@ func openHostLog(n *ca.Node) (h *hostLog, err error) {
 	h.file.Store(&file)
 	h.movedNames.Store(new([]string))
 	if h.applied.EnrolmentSKI != n.GetEnrolmentSKI() {
-		h.applied = appliedVersion{n.GetEnrolmentSKI(), file}
+		h.applied = ca.AppliedVersion{EnrolmentSKI: n.GetEnrolmentSKI(), Version: file}
 	}
 	// A full disk must not keep a CA from starting. The next reload submits the same events.
 	if err := h.submitEvents(h.author.PlanStart(h.predictState(), h.applied.Version, file)); err != nil {

@@ -3,6 +3,7 @@ package member
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/x509"
 	"net"
 	"net/http"
@@ -21,7 +22,12 @@ import (
 	"pathseal.example/pathseal/internal/node/jointoken"
 )
 
-const maxJoinRequestBytes = 4 << 10
+const (
+	maxJoinRequestBytes = 4 << 10
+	// Unknown tokens cause at most one read of the log per minRefreshInterval, which ends after refreshTimeout.
+	minRefreshInterval = 200 * time.Millisecond
+	refreshTimeout     = 3 * time.Second
+)
 
 // joinServer serves the tokens and the joins of an active CA.
 type joinServer struct {
@@ -29,6 +35,26 @@ type joinServer struct {
 	tlsService *tlsauthority.Service
 	// useMutex serializes the uses of tokens, so that no certificate is recorded for the loser of a race.
 	useMutex sync.Mutex
+
+	// refreshMutex guards the start and the result of the last read of refreshLog.
+	refreshMutex sync.Mutex
+	refreshedAt  time.Time
+	refreshErr   error
+}
+
+// refreshLog returns the result of a read of the log that started after the call. Concurrent calls share it.
+func (m *joinServer) refreshLog(ctx context.Context) error {
+	calledAt := time.Now()
+	m.refreshMutex.Lock()
+	defer m.refreshMutex.Unlock()
+	if !m.refreshedAt.After(calledAt) {
+		time.Sleep(time.Until(m.refreshedAt.Add(minRefreshInterval)))
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), refreshTimeout)
+		defer cancel()
+		m.refreshedAt = time.Now()
+		_, m.refreshErr = m.log.Synchronize(ctx)
+	}
+	return m.refreshErr
 }
 
 // loadJoinSettings returns the answer to a host of role, without its certificate.
@@ -96,17 +122,25 @@ func readJoinRequest(request *http.Request) (input api.JoinRequest, key *x509.Ce
 	return input, key, nil
 }
 
-// handleJoin needs no client certificate. A request without a valid token reaches neither the disk nor the repository.
+// handleJoin needs no client certificate. A request without a valid token writes nothing.
 func (m *joinServer) handleJoin(request *http.Request) (response api.JoinResponse, err error) {
 	input, key, err := readJoinRequest(request)
 	if err != nil {
 		return response, err
 	}
+	unavailable := httpapi.Errorf(http.StatusServiceUnavailable, "this CA does not reach the repository")
 	if lease := m.Lease.GetStatus(); lease.State != api.LeaseActive || lease.Error != "" || !m.waitForRecovery(request.Context()) {
-		return response, httpapi.Errorf(http.StatusServiceUnavailable, "this CA does not reach the repository")
+		return response, unavailable
 	}
 	state, _ := m.log.getState()
 	token, err := m.checkToken(state, input, key)
+	if token.Digest == "" { // A successor that this CA does not know of may have issued it.
+		if m.refreshLog(request.Context()) != nil {
+			return response, unavailable
+		}
+		state, _ = m.log.getState()
+		token, err = m.checkToken(state, input, key)
+	}
 	if described := m.describeToken(token); token.Digest != "" {
 		httpapi.SetActor(request, described.Holder.String())
 		httpapi.DescribeWrite(request, "token", described.ID, "created_by", token.CreatedBy)

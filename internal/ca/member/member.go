@@ -78,6 +78,8 @@ type member struct {
 	record                               *memberState
 	encodedRecord                        *publisher.Record
 	recordCount, acknowledgedRecordCount int
+	// awaitedRecordCounts has an element for each operator's request in the current batch, which receives that batch's recordCount.
+	awaitedRecordCounts []*int
 	// committed closes after each commit.
 	committed chan struct{}
 	// recovered means that the publication point has been read back.
@@ -298,6 +300,9 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	state.Undelivered = m.stamp.updateKeys(m.listUndeliveredKeys())
 	m.Repository.Watch.SetUrgent(m.hasOwnEmergency())
 	m.updateRecord()
+	for _, awaited := range m.awaitedRecordCounts {
+		*awaited = m.recordCount
+	}
 	m.logEvents(events)
 	content, err := json.Marshal(state)
 	saved := &save{done: make(chan struct{}), err: err}
@@ -313,6 +318,7 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 		m.saver.waitForAppend()
 	}
 	m.reconcileOutputs(events, now)
+	m.awaitedRecordCounts = nil
 	deadline = m.updateRouterAlarms(now, deadline)
 	close(m.committed)
 	m.committed = make(chan struct{})

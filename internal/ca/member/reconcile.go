@@ -10,6 +10,7 @@ import (
 
 	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/report"
@@ -20,7 +21,7 @@ import (
 const (
 	// publicationDelay is how long decisions wait for the publication that they belong to, so that both are one Raft entry.
 	publicationDelay = 250 * time.Millisecond
-	// progressDelay is how long the progress of an emergency waits for its revocation, for the same reason.
+	// progressDelay is how long the progress of other rollovers waits for an emergency's revocation, for the same reason.
 	progressDelay = time.Second
 )
 
@@ -139,19 +140,37 @@ func (m *member) listDecisions() *decisions {
 
 // selectCommitDelay returns the delay of the decisions that events have led to, if they change no object.
 func (m *member) selectCommitDelay(events []api.KeyEvent) time.Duration {
-	isStart := func(event api.KeyEvent) bool { return event.Type == api.EventRolloverStarted }
-	if m.hasUrgentRevocation() && !slices.ContainsFunc(events, isStart) {
+	hasEvent := func(eventType string) bool {
+		return slices.ContainsFunc(events, func(event api.KeyEvent) bool { return event.Type == eventType })
+	}
+	switch {
+	case !m.hasUrgentRevocation() || hasEvent(api.EventRolloverStarted):
+		return 0
+	case len(m.awaitedRecordCounts) > 0 || hasEvent(api.EventRolloverFinished) || m.hasOtherRollover():
 		return progressDelay
 	}
-	return 0
+	return m.Settings.Cycle.Duration() // The emergency's next standby or its revocation is published first, and takes them along.
+}
+
+// hasOtherRollover reports whether an unfinished rollover is anything but a started emergency outside an order, or is
+// that of an external router, which cannot tell a successor of its progress.
+func (m *member) hasOtherRollover() bool {
+	for _, router := range m.routers {
+		isOther := func(r *rollover.Rollover) bool {
+			return !r.IsFinished() && (!r.Emergency || r.Order != "" || r.Phase == api.PhaseQueued || router.settings.External)
+		}
+		if slices.ContainsFunc(router.machine.Rollovers, isOther) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *member) acknowledgeKeys(revokedBySKI map[model.SKI]bool, refusedNames []string, position model.Position, now time.Time) {
 	for _, router := range m.routers {
 		for _, key := range router.machine.Keys {
-			if len(refusedNames) > 0 && slices.Contains(refusedNames, rpki.FormatFileName(key.SKI, rpki.CertificateExtension)) {
-				router.machine.ObservePublicationRefusal(now)
-			} else if revoked, found := revokedBySKI[key.SKI]; found {
+			isRefused := len(refusedNames) > 0 && slices.Contains(refusedNames, rpki.FormatFileName(key.SKI, rpki.CertificateExtension))
+			if revoked, found := revokedBySKI[key.SKI]; found && !isRefused {
 				router.machine.AcknowledgeKey(key.SKI, revoked, position, now)
 			}
 		}

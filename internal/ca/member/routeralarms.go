@@ -30,7 +30,7 @@ const (
 	alarmGateOverridden = "gate_overridden"
 	// alarmRouterUnreachable (warning) means that a router does not answer the CA. Action: Run `rollover status`, which shows the error.
 	alarmRouterUnreachable = "router_unreachable"
-	// alarmRouterConnectedTwice (critical) means that two processes dial with one router's credentials. The text has the address of
+	// alarmRouterConnectedTwice (critical) means that two hosts or processes use one router's credentials. The text has the address of
 	// one, which may be yours. If both have been connected, it stays until the router has new credentials or the CA restarts.
 	// Action: If either is not yours, revoke the credentials and start an emergency.
 	alarmRouterConnectedTwice = "router_connected_twice"

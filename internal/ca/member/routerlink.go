@@ -84,6 +84,8 @@ func (c *routerClient) closeConnections() { c.direct.Close() }
 func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link *routerLink) {
 	client := newRouterClient(m.Node, m.connections, link.settings)
 	defer client.closeConnections()
+	tunnel := &cacheTunnel{member: m, link: link}
+	defer tunnel.clearAlarm()
 	cycle := m.Settings.Cycle.Duration()
 	backOff := retry.NewBackOff(computeMaxRetryDelay(cycle))
 	callRouter := func(ctx context.Context, timeout time.Duration) (routerRequest, api.SigningKeyStatus, error) {
@@ -134,6 +136,11 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 		client.status = nil
 		if err == nil {
 			client.status = &status
+		}
+		if err == nil && status.NeedsCacheTunnel {
+			tunnel.start(ctx, *client)
+		} else if err == nil {
+			tunnel.clearAlarm()
 		}
 		if err != nil || request.switchPending || !reflect.DeepEqual(previous, client.status) {
 			m.submitLinkResult(ctx, router, link, func(now time.Time) error {

@@ -24,7 +24,8 @@ func (m *member) reconcileMachines(now time.Time) {
 		ASN: m.loaded.ASN, Cycle: model.Cycle(m.loaded.Cycle), KeyLifetime: m.loaded.KeyLifetime.Duration(),
 		ManifestLifetime: m.loaded.ManifestLifetime.Duration(),
 		SilenceTimeout:   m.loaded.SilenceTimeout.Duration(), Frozen: m.isFrozen(), Decommissioned: true,
-		HistoryLimit: min(max(historyBudget/max(len(m.routers), 1), minHistoryLimit), maxHistoryLimit),
+		SkipsHungRouters: m.loaded.SkipHungRouters,
+		HistoryLimit:     min(max(historyBudget/max(len(m.routers), 1), minHistoryLimit), maxHistoryLimit),
 	}
 	if m.IsHosted() {
 		common.HistoryLimit = minHistoryLimit

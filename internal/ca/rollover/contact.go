@@ -140,6 +140,7 @@ func (m *Machine) reconcileHistory(status api.SigningKeyStatus) {
 	isSameProcess := m.RouterStartedAt.IsZero() || m.RouterStartedAt.Equal(status.StartedAt)
 	for _, key := range m.Keys {
 		if consistent && (key == delivered || (isSameProcess || key.isUndelivered) && !slices.Contains(status.History, key.SKI)) {
+			key.MayBeExposed = key.MayBeExposed || key.isUndelivered && !isSameProcess && key != delivered
 			key.historyKnown = true
 		}
 		if !key.isRevocationAcknowledged() && slices.Contains(status.SuspectedSKIs, key.SKI) {

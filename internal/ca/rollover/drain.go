@@ -20,13 +20,15 @@ type drainGate struct {
 	previousProbeRoundAt time.Time
 	// isPreviousProbeRoundPartial is that of api.GateQuery.
 	isPreviousProbeRoundPartial bool
-	// startedAt is the time of the first evidence. answeredAt is when the current probe round started, or reached answeredCount.
+	// startedAt is since when the probe rounds narrow. answeredAt is when the current probe round started, or reached answeredCount.
 	startedAt, answeredAt time.Time
 	answeredCount         int
 	// drainedAt is when the reporting routers were first confirmed to have drained.
 	drainedAt time.Time
 	// isPaused means that a router signs with the key until its pending switch, so no re-sign can drain it.
 	isPaused bool
+	// result is the api.Rollover.DrainResult of a gate that has opened.
+	result string
 
 	evidence api.GateEvidence
 	// minBlockingRouterCount is 0 until most routers have answered.
@@ -35,6 +37,8 @@ type drainGate struct {
 	observedSince, observedAt time.Time
 	// dependentAt is when a router last reported routes under the key.
 	dependentAt time.Time
+	// tunnelWaitEndsAt is the end of evidence.TunnelWait.
+	tunnelWaitEndsAt time.Time
 }
 
 // findDrainingRollover returns the rollover whose rules apply to the drain of key, or nil. An emergency has precedence,
@@ -86,46 +90,68 @@ func (m *Machine) needsEarlyRevocation(key *Key) bool {
 	return key.Retirement.Cause == RetirementSuspected || m.Policy.Decommissioned && !key.isOfRenamedRouter
 }
 
-func (m *Machine) buildDrainQuery(key *Key, now time.Time) api.GateQuery {
+func (m *Machine) buildDrainQuery(r *Rollover, key *Key, now time.Time) api.GateQuery {
 	query := api.GateQuery{Router: m.routerName, Probe: key.drain.probe, AllowsFallback: m.allowsDrainFallback(key)}
 	query.IsPreviousProbeRoundPartial = key.drain.isPreviousProbeRoundPartial
 	if key.isOfRenamedRouter && !m.Policy.Decommissioned {
 		query.Router = "" // The name now belongs to another router.
 	}
-	r := m.findDrainingRollover(key)
+	query.AllowsRetiredRoutes = m.Policy.SkipsHungRouters && m.willRetireKey(r, key)
 	query.NeedsKnownExtent = !r.isExpedited() && query.Probe.PreviousProbeRound != 0 && now.Before(m.computeFixedWaitEnd(r))
 	return query
 }
 
-func (m *Machine) needsDrainEvidence(key *Key) bool {
+// findEvidenceConsumer returns the rollover that needs the evidence of key's drain gate, or nil.
+func (m *Machine) findEvidenceConsumer(key *Key, now time.Time) *Rollover {
+	if !key.isRetired() {
+		return m.findEmergencyAwaiting(key, now)
+	}
 	r := m.findDrainingRollover(key)
 	// The router's first answer can tighten key.Retirement, so it must precede a scheduled revocation.
 	awaitsRouter := !m.contact.attempted && m.mayHoldKey()
-	return r != nil && (r.Emergency || !awaitsRouter && !key.drain.isPaused)
+	if r == nil || key.drain.result != "" || !r.Emergency && (awaitsRouter || key.drain.isPaused) {
+		return nil
+	}
+	return r
 }
 
 func (m *Machine) applyDrainEvidence(key *Key, evidence api.GateEvidence, now time.Time) {
-	r := m.findDrainingRollover(key)
-	gate := &key.drain
-	if r == nil {
+	r := m.findEvidenceConsumer(key, now)
+	if r == nil || evidence.LeavesRetiredRoutes && !m.willRetireKey(r, key) {
 		return
 	}
-	hasProgressed := gate.storeEvidence(evidence, time.Duration(m.Policy.Cycle), now)
-	for _, draining := range m.listDrainingRollovers(key) {
-		m.updateDrainProgress(draining, hasProgressed, now)
+	hasProgressed := key.drain.storeEvidence(evidence, time.Duration(m.Policy.Cycle), now)
+	for _, draining := range m.Rollovers {
+		if draining == r || slices.Contains(m.listDrainingRollovers(key), draining) {
+			m.updateDrainProgress(draining, hasProgressed, now)
+		}
 	}
-	result := m.evaluateDrainGate(r, key, now)
-	if result == "" {
-		return
+	key.drain.result = m.evaluateDrainGate(r, key, now)
+	m.revokeDrainedKeys(now)
+}
+
+// revokeDrainedKeys revokes the keys whose gates have opened, unless that would end the retirement of routes which still drain.
+func (m *Machine) revokeDrainedKeys(now time.Time) {
+	for _, key := range m.Keys {
+		gate := &key.drain
+		if gate.result == "" || !key.isRetired() {
+			continue
+		}
+		r := m.findDrainingRollover(key)
+		if r == nil || r.Emergency && m.mayHaveAnyRetiredRoutes(now) {
+			continue
+		}
+		if gate.result == api.DrainOverridden {
+			r.Overridden = true
+			m.recordRolloverEvent(api.EventGateOverridden, r, key.SKI, now)
+		}
+		for _, draining := range m.listDrainingRollovers(key) {
+			draining.recordDrainEnd(m.combineDrainResult(draining, key, gate.result), gate.evidence, cmp.Or(gate.drainedAt, now))
+		}
+		m.RevokeKey(key, r.getCause(), now)
+		key.IsDrainUnconfirmed = gate.result == api.DrainUnconfirmed
+		*gate = drainGate{drainedAt: gate.drainedAt}
 	}
-	if result == api.DrainOverridden {
-		r.Overridden = true
-		m.recordRolloverEvent(api.EventGateOverridden, r, key.SKI, now)
-	}
-	for _, draining := range m.listDrainingRollovers(key) {
-		draining.recordDrainEnd(m.combineDrainResult(draining, key, result), evidence, cmp.Or(gate.drainedAt, now))
-	}
-	m.RevokeKey(key, r.getCause(), now)
 }
 
 // combineDrainResult returns what the result of one key means for r, or "" for nothing yet.
@@ -154,11 +180,14 @@ func (g *drainGate) storeEvidence(evidence api.GateEvidence, maxInterruption tim
 	hasSentOutput := evidence.SentCount > g.evidence.SentCount && evidence.BlockingRouterCount <= g.evidence.BlockingRouterCount
 	hasProgressed := evidence.AnsweredCount > g.maxAnsweredCount || evidence.BlockingRouterCount < g.minBlockingRouterCount ||
 		hasFewerRoutes || hasSentOutput || evidence.IsRetaining
+	if g.evidence.HasReleasedRouters && !evidence.HasReleasedRouters {
+		g.startedAt = time.Time{} // As after an election, each router that fails holds the drain until two more probe rounds have passed.
+	}
 	// Routers that restart or return keep adding answers, so only a hundredth of the island shows that the probe round still spreads.
 	if evidence.AnsweredCount > g.answeredCount+evidence.EnrolledCount/100 || g.startedAt.IsZero() {
 		g.startedAt, g.answeredAt, g.answeredCount = cmp.Or(g.startedAt, now), now, evidence.AnsweredCount
 	}
-	g.evidence = evidence
+	g.evidence, g.tunnelWaitEndsAt = evidence, now.Add(evidence.TunnelWait)
 	g.maxAnsweredCount = max(g.maxAnsweredCount, evidence.AnsweredCount)
 	if evidence.DependentCount > 0 {
 		g.dependentAt = now
@@ -218,7 +247,7 @@ func classifyDrain(r *Rollover, evidence api.GateEvidence) string {
 	switch {
 	case evidence.StalledCount > 0:
 		return api.DrainUnsigned
-	case evidence.SkippedCount+evidence.DisconnectedCount > 0 || evidence.NonReportingCount > 0 && !r.Emergency:
+	case evidence.SkippedCount+evidence.DisconnectedCount > 0, evidence.LeavesRetiredRoutes, evidence.NonReportingCount > 0 && !r.Emergency:
 		return api.DrainUnconfirmed
 	}
 	return api.DrainComplete
@@ -229,7 +258,11 @@ func (m *Machine) computeFixedWaitEnd(r *Rollover) time.Time {
 	if r.isOrdered() {
 		return r.PhaseStartedAt.Add(m.Policy.Cycle.EmergencyStallTimeout())
 	}
-	return r.PhaseStartedAt.Add(m.Policy.Cycle.FreshnessLimit())
+	end := r.PhaseStartedAt.Add(m.Policy.Cycle.FreshnessLimit())
+	for _, key := range m.listRetiringKeys(r) {
+		end = clock.SelectLater(end, key.drain.tunnelWaitEndsAt)
+	}
+	return end
 }
 
 // computeDrainDeadline returns when a scheduled drain gate opens if its evidence stays the same, and
@@ -259,8 +292,8 @@ func (m *Machine) computeDrainOverride(r *Rollover, key *Key) time.Time {
 func (m *Machine) updateDrainProgress(r *Rollover, hasProgressed bool, now time.Time) {
 	var progress api.DrainProgress
 	var evidence []api.GateEvidence
-	for _, key := range m.listRetiringKeys(r) {
-		if key.isRetired() {
+	for _, key := range m.Keys {
+		if key.isRetired() && slices.Contains(r.RetiringSKIs, key.SKI) || r.Emergency && m.findEmergencyAwaiting(key, now) != nil {
 			progress.RouteCount += key.drain.evidence.RouteCount
 			evidence = append(evidence, key.drain.evidence)
 		}

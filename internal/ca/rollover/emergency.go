@@ -17,7 +17,7 @@ const maxContactTimeout = 5 * time.Second
 // continue, and finish when this one revokes their keys.
 func (m *Machine) startEmergency(emergency *Rollover, now time.Time) {
 	nextKey := m.findSwitchingKey()
-	isEarlier := true
+	isEarlier, publishingSince := true, now
 	for _, r := range m.Rollovers {
 		switch {
 		case r == emergency:
@@ -26,6 +26,9 @@ func (m *Machine) startEmergency(emergency *Rollover, now time.Time) {
 			r.enterPhase(api.PhaseDrain, now) // Its keys keep their earlier deadline.
 		case r.isInPhase(api.PhasePublish, api.PhaseStage, api.PhaseSwitch),
 			r.Phase == api.PhaseQueued && isEarlier && emergency.Quarantine:
+			if r.isExpedited() && r.Phase == api.PhasePublish { // A repeated request must not postpone its deadline.
+				publishingSince = r.PhaseStartedAt
+			}
 			emergency.StageDeadline = cmp.Or(emergency.StageDeadline, r.StageDeadline)
 			m.finishRollover(r, api.PhasePreempted, now)
 		}
@@ -33,6 +36,7 @@ func (m *Machine) startEmergency(emergency *Rollover, now time.Time) {
 	m.exposeUnknownKeys()
 	emergency.CompromisedSKIs = m.listCompromisedKeys()
 	m.startRollover(emergency, now)
+	emergency.PhaseStartedAt = publishingSince
 	if nextKey != nil && nextKey.External && nextKey.SKI != m.DeliveredSKI {
 		m.RevokeKey(nextKey, emergency.getCause(), now) // See discardsStandby.
 	}
@@ -119,17 +123,17 @@ func (m *Machine) computeContactDeadline(r *Rollover) time.Time {
 	return clock.SelectLater(deadline, clock.SelectEarlier(waitingSince, m.contact.timedOutAt).Add(stallTimeout))
 }
 
-// lacksEmergencyKey reports whether r depends on a key that may never be issued, published, enrolled or confirmed.
+// lacksEmergencyKey reports whether r depends on a key that may never be issued, enrolled or confirmed.
 func (m *Machine) lacksEmergencyKey(r *Rollover) bool {
-	isUnissued := m.findKeyInState(api.KeyStandby) == nil && m.hasIssueFailed
-	return m.Policy.External || r.Phase == api.PhasePublish && (isUnissued || !r.refusedAt.Before(m.computeSwitchDeadline(r)))
+	return m.Policy.External || r.Phase == api.PhasePublish && m.findKeyInState(api.KeyStandby) == nil && m.hasIssueFailed
 }
 
-// ObservePublicationRefusal records that the repository accepts revocations, but has refused the router's new key.
-func (m *Machine) ObservePublicationRefusal(now time.Time) {
-	if r := m.findRolloverInPhase(api.PhasePublish); r != nil {
-		r.refusedAt = now
+// computePublicationDeadline returns when an emergency switches to a key that the repository has not acknowledged.
+func (m *Machine) computePublicationDeadline(r *Rollover) time.Time {
+	if m.Policy.External { // It would sign with that key, so abortSwitch ends the wait.
+		return m.computeSwitchDeadline(r)
 	}
+	return clock.SelectLater(m.computeSwitchDeadline(r), clock.SelectLater(r.PhaseStartedAt, m.recoveredAt).Add(model.MinPublicationTimeout))
 }
 
 // ObserveIssueFailure records that the driver could not create the key that NeedsKey asks for.

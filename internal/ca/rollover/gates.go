@@ -18,15 +18,15 @@ func (m *Machine) ListGates(now time.Time) []api.GateQuery {
 	}
 	var gates []api.GateQuery
 	for _, key := range m.Keys {
-		switch probe := &key.drain.probe; {
+		switch probe, r := &key.drain.probe, m.findEvidenceConsumer(key, now); {
 		case m.needsStageEvidence(key, now):
 			gates = append(gates, m.buildStageQuery(key, now))
-		case key.isRetired() && m.needsDrainEvidence(key):
+		case r != nil:
 			if probe.ProbeRound == 0 {
 				*probe = api.Probe{Key: model.KeyID{ASN: key.ASN, SKI: key.SKI}, ProbeRound: m.generateID()}
 			}
 			probe.Emergency = slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool { return r.isExpedited() && r.Phase == api.PhaseDrain })
-			gates = append(gates, m.buildDrainQuery(key, now))
+			gates = append(gates, m.buildDrainQuery(r, key, now))
 		}
 	}
 	for _, r := range m.Rollovers {
@@ -55,7 +55,7 @@ func (m *Machine) buildStageQuery(standby *Key, now time.Time) api.GateQuery {
 func (m *Machine) buildPurgeQuery(r *Rollover) api.GateQuery {
 	query := api.GateQuery{Position: r.RevocationPosition, FreshOnly: true, Emergency: r.isExpedited()}
 	if !r.Emergency {
-		query.Router = m.routerName
+		query.Router, query.AllowsRetiredRoutes = m.routerName, m.Policy.SkipsHungRouters
 	}
 	return query
 }
@@ -71,7 +71,7 @@ func (m *Machine) allowsFallback(r *Rollover) bool {
 func (m *Machine) ApplyEvidence(query api.GateQuery, evidence api.GateEvidence, now time.Time) {
 	switch {
 	case query.Probe.ProbeRound != 0:
-		if key := m.FindKey(query.Probe.Key.SKI); key != nil && key.isRetired() && key.drain.probe == query.Probe {
+		if key := m.FindKey(query.Probe.Key.SKI); key != nil && key.drain.probe == query.Probe {
 			m.applyDrainEvidence(key, evidence, now)
 		}
 	case query.FreshOnly:

@@ -84,22 +84,25 @@ func TestEmergencyDrainContinuesWithProgressForHalfACycle(t *testing.T) {
 	require.Equal(t, api.DrainTimeout, h.GetRollover(id, h.now).DrainResult)
 }
 
-func TestEmergencyKeepsItsTotalLimitOnlyAfterATimelyPublication(t *testing.T) {
-	for publicationTime, drainTime := range map[time.Duration]time.Duration{
-		testCycle / 20: testCycle / 2, testCycle * 3 / 20: testCycle * 9 / 20,
-		testCycle * 4 / 10: testCycle / 2, testCycle * 8 / 10: testCycle / 2, testCycle: testCycle / 2,
+func TestEmergencyKeepsItsTotalLimitAndItsWholeDrainAfterAnyPublication(t *testing.T) {
+	for publicationTime, expectedSwitchTime := range map[time.Duration]time.Duration{
+		testCycle / 20: testCycle / 20, testCycle * 3 / 20: testCycle / 10, testCycle * 4 / 10: testCycle / 10, testCycle: testCycle / 10,
 	} {
 		h := newHarness(t)
 		h.blockedPhase = api.PhaseDrain
 		h.blockedEvidence = createBlockingRouterEvidence()
 		h.blockedEvidence.HoldTime = testCycle
 		h.isCutOff = true
+		compromised, startedAt := h.FindKey(h.router.SigningSKI), h.now
 		id := h.startRequest(api.RolloverRequest{Emergency: true, AllKeys: true})
 		h.runFor(publicationTime, time.Second)
-		h.checkPhase(id, api.PhasePublish)
 		h.isCutOff = false
 		h.runSteps()
-		h.checkPhaseDuration(id, api.PhaseDrain, drainTime)
+		h.runFor(testCycle, testCycle)
+		switchedAt := h.GetRollover(id, h.now).SigningSwitchedAt
+		require.WithinDuration(t, startedAt.Add(expectedSwitchTime), switchedAt, time.Millisecond)
+		require.WithinDuration(t, switchedAt.Add(testCycle/2), compromised.RevocationRequestedAt, time.Millisecond)
+		h.checkPublished(compromised.SKI, false)
 	}
 }
 

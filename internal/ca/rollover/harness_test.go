@@ -36,6 +36,8 @@ func extractPublicMaterial(key *Key) Material {
 // harness drives a Machine against a repository, router and fabric that answer at once,
 // except for the step that blockedPhase names.
 type harness struct {
+	// heldSKI is a key under which a router keeps routes.
+	heldSKI model.SKI
 	*Machine
 	t      *testing.T
 	now    time.Time
@@ -129,8 +131,10 @@ func (h *harness) callRouter() {
 		h.router.History = append(h.router.History, key.SKI)
 		h.router.ActivatedAt = h.now.Add(h.routerClockSkew)
 	}
-	if h.blockedPhase != api.PhaseSwitch && h.router.SigningSKI != h.router.DeliveredSKI {
-		h.router.SigningSKI = h.router.DeliveredSKI
+	if key := h.FindKey(h.router.DeliveredSKI); key != nil && key.State == api.KeyActive && key.PublishedAt.IsZero() {
+		h.router.SigningSKI, h.router.AwaitingView = model.SKI{}, true
+	} else if h.blockedPhase != api.PhaseSwitch && h.router.SigningSKI != h.router.DeliveredSKI {
+		h.router.SigningSKI, h.router.AwaitingView = h.router.DeliveredSKI, false
 		h.router.SwitchedAt = h.now.Add(h.routerClockSkew)
 	}
 	h.ObserveRouter(h.router, h.now)
@@ -174,7 +178,8 @@ func (h *harness) answerGates() {
 		evidence.NonReportingCount = h.nonReportingCount
 		if phase == h.blockedPhase && h.blockedEvidence != nil {
 			evidence = *h.blockedEvidence
-		} else if phase == h.blockedPhase || phase == api.PhaseDrain && gate.Probe.Key.SKI == h.router.SigningSKI {
+		} else if phase == h.blockedPhase ||
+			phase == api.PhaseDrain && (gate.Probe.Key.SKI == h.router.SigningSKI || gate.Probe.Key.SKI == h.heldSKI) {
 			evidence.Quiescent = false
 			evidence.BlockingRouterCount = 1
 			evidence.BlockingRouters = []api.BlockingRouter{{Router: "r9"}}

@@ -74,27 +74,51 @@ func (m *Machine) ApplyLedger(l *Ledger, now time.Time) {
 	m.resumeEmergencies(l, now)
 	m.applyQuarantine(l, now)
 	m.applyOrders(l, now)
+	m.resumePurges(l, now)
 }
 
 // resumeEmergencies queues an emergency that only the ledger has, unless its key is revoked or another emergency will revoke it.
 func (m *Machine) resumeEmergencies(l *Ledger, now time.Time) {
 	for _, emergency := range l.openEmergencies[m.routerName] {
-		if m.findRollover(emergency.ID) != nil || m.HasExpeditedEmergency() || !m.isEmergencyNeeded(emergency) {
+		if m.findRollover(emergency.ID) != nil || m.isRevokingExpedited() || !m.isEmergencyNeeded(emergency) {
 			continue
 		}
 		if order := l.findOrder(emergency.ID); order != nil {
 			m.queueOrderedEmergency(l, order, now)
 			continue
 		}
-		r := m.queueRollover(emergency.Request.Actor, emergency.Request.At)
-		r.ID = emergency.ID
-		r.Emergency = true
+		r := m.queueRecordedEmergency(l, emergency)
 		r.AllKeys = true // The ledger does not say, and the standby may have been delivered since.
-		r.Justification = api.Justification{Reason: emergency.Request.Reason, SuspectedAt: emergency.Request.SuspectedAt}
 		r.CompromisedSKIs = m.listCompromisedKeys()
-		position := l.FindRequest(l.Member, ledger.KindQuarantined, r.ID)
-		r.Quarantine = position != 0 && position == l.GetRouter(l.Member, m.routerName).Quarantine.Position
 	}
+}
+
+// resumePurges continues each emergency that only the ledger has once its key's revocation is published, so that it ends like any other.
+func (m *Machine) resumePurges(l *Ledger, now time.Time) {
+	emergencies := l.openEmergencies[m.routerName]
+	if len(emergencies) == 0 || m.isRevoking() {
+		return
+	}
+	for _, emergency := range emergencies {
+		if m.findRollover(emergency.ID) != nil || m.isEmergencyNeeded(emergency) {
+			continue
+		}
+		r := m.queueRecordedEmergency(l, emergency)
+		r.Durable, r.OldSKI, r.RetiringSKIs = true, emergency.SKI, []model.SKI{emergency.SKI}
+		if order := l.findOrder(r.ID); order != nil {
+			r.Order = order.ID
+		}
+		r.enterPhase(api.PhaseRevoke, now)
+	}
+}
+
+func (m *Machine) queueRecordedEmergency(l *Ledger, emergency ledger.Emergency) *Rollover {
+	r := m.queueRollover(emergency.Request.Actor, emergency.Request.At)
+	r.ID, r.Emergency = emergency.ID, true
+	r.Justification = api.Justification{Reason: emergency.Request.Reason, SuspectedAt: emergency.Request.SuspectedAt}
+	position := l.FindRequest(l.Member, ledger.KindQuarantined, r.ID)
+	r.Quarantine = position != 0 && position == l.GetRouter(l.Member, m.routerName).Quarantine.Position
+	return r
 }
 
 func (m *Machine) isEmergencyNeeded(emergency ledger.Emergency) bool {
@@ -230,19 +254,18 @@ func (m *Machine) listEmergencyEntries(l *Ledger) (entries []ledger.Entry) {
 			entries = append(entries, finish)
 		}
 	}
-	// An emergency that was pre-empted, or that only the ledger has, ends when the others have revoked its key.
+	// An emergency that was pre-empted ends when the others have revoked its key.
 	for _, emergency := range l.openEmergencies[m.routerName] {
-		r := m.findRollover(emergency.ID)
-		isTakenOver := r == nil && !m.isEmergencyNeeded(emergency) || r != nil && r.Phase == api.PhasePreempted
-		if isTakenOver && !m.HasEmergency() && !m.hasUnpublishedRevocation() {
+		if r := m.findRollover(emergency.ID); r != nil && r.Phase == api.PhasePreempted && !m.isRevoking() {
 			entries = append(entries, ledger.Entry{Kind: ledger.KindEmergencyFinished, ID: emergency.ID, Actor: ActorRecovery})
 		}
 	}
 	return entries
 }
 
-func (m *Machine) hasUnpublishedRevocation() bool {
-	return findFirst(m.Keys, func(key *Key) bool { return key.State == api.KeyRevoked && !key.IsAcknowledged() }) != nil
+// isRevoking reports whether an emergency is unfinished, or a revocation is unpublished.
+func (m *Machine) isRevoking() bool {
+	return m.HasEmergency() || findFirst(m.Keys, func(key *Key) bool { return key.State == api.KeyRevoked && !key.IsAcknowledged() }) != nil
 }
 
 func (m *Machine) listKeyEntries(l *Ledger) (entries []ledger.Entry) {

@@ -33,6 +33,8 @@ type Policy struct {
 	ManifestLifetime time.Duration
 	// SilenceTimeout is the federation's longest BGP hold time plus restart time.
 	SilenceTimeout time.Duration
+	// SkipsHungRouters sets api.GateQuery.AllowsRetiredRoutes for scheduled rollovers.
+	SkipsHungRouters bool
 	// HistoryLimit is how many finished rollovers, and how many revoked keys, the State keeps.
 	HistoryLimit int
 	// External means that the router generates its keys, and that ConfirmSwitch replaces ObserveRouter.
@@ -132,19 +134,26 @@ func (m *Machine) IsKeyCreationDue(now time.Time) bool {
 	return m.NeedsKey() && !m.Policy.External && !now.Before(m.computeStandbyTime())
 }
 
-// maxStandbyDelay exceeds a drain without faults. See journal/bugs/long-emergency-leaves-no-standby.md.
-const maxStandbyDelay = 10 * time.Second
+// Each of these exceeds a drain without faults. See journal/bugs/long-emergency-leaves-no-standby.md.
+const (
+	maxStandbyDelay        = 10 * time.Second
+	maxOrderedStandbyDelay = 2 * time.Minute
+)
 
 // computeStandbyTime returns until when the next standby waits for the commit of an emergency's revocation, or zero. Every cache
 // and router would otherwise process its publication during the re-sign. See journal/where-the-time-goes.md.
 func (m *Machine) computeStandbyTime() time.Time {
 	r := findFirst(m.Rollovers, func(r *Rollover) bool {
-		return r.isExpedited() && (r.Phase == api.PhaseSwitch || r.Phase == api.PhaseDrain)
+		return r.Emergency && (r.Phase == api.PhaseSwitch || r.Phase == api.PhaseDrain)
 	})
 	if r == nil || m.findRolloverInPhase(api.PhaseQueued, api.PhasePublish) != nil {
 		return time.Time{}
 	}
-	return r.StartedAt.Add(convertSeconds(r.StageSeconds) + maxStandbyDelay)
+	delay := maxStandbyDelay
+	if r.isOrdered() && !m.HasExpeditedEmergency() {
+		delay = maxOrderedStandbyDelay
+	}
+	return r.StartedAt.Add(convertSeconds(r.StageSeconds) + delay)
 }
 
 func (m *Machine) mayHoldKey() bool { return !m.Quarantined && !m.Policy.Decommissioned }
@@ -206,6 +215,11 @@ func (m *Machine) AcknowledgeKey(ski model.SKI, revoked bool, position model.Pos
 	key.StagedAt = time.Time{}
 	if !revoked {
 		key.PublishedAt = cmp.Or(key.PublishedAt, now)
+		for _, r := range m.Rollovers {
+			if r.NewSKI == ski && !r.IsFinished() { // The switch of an emergency may have preceded this.
+				r.PublicationAcknowledgedAt = cmp.Or(r.PublicationAcknowledgedAt, now)
+			}
+		}
 		m.recordKeyEvent(api.EventPublicationAcknowledged, key, now)
 		return
 	}
@@ -240,6 +254,7 @@ func (m *Machine) Advance(now time.Time) {
 		changed = changed || m.startAutomaticRollover(now)
 	}
 	m.pauseDrains(now)
+	m.releaseRetiredKeys(now)
 	m.Rollovers = trimOldest(m.Rollovers, maxUnrecordedEmergencies, func(r *Rollover) bool { return r.IsFinished() && r.isUnrecorded })
 	m.trimHistory(m.Policy.HistoryLimit, func(r *Rollover) bool { return r.IsFinished() && !r.isUnrecorded })
 }

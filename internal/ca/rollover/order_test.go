@@ -169,3 +169,14 @@ func TestOrderReplacesAKeyThatWasIssuedBeforeItAndPublishedAfterIt(t *testing.T)
 		})
 	}
 }
+
+func TestOrderKeepsTheRoutesSignedDuringASlowPublication(t *testing.T) {
+	h := newOrderHarness(t)
+	h.blockedPhase = api.PhasePublish
+	h.followLedger()
+	h.runUntil(h.deadline.Add(-time.Second))
+	h.checkPhase(orderedID, api.PhasePublish)
+	require.Equal(t, h.oldSKI, h.router.SigningSKI)
+	h.unblockAll()
+	require.Equal(t, api.SwitchSigning, h.GetRollover(orderedID, h.now).SwitchResult)
+}

@@ -40,3 +40,19 @@ func TestEmergencyDoesNotStallWhileABlockingRouterRetainsRoutes(t *testing.T) {
 	h.blockedEvidence.IsRetaining = false
 	h.checkPhaseDuration(id, api.PhaseDrain, 90*time.Second)
 }
+
+// A new leader awaits every router for two probe rounds, so each router that fails meanwhile holds the drain.
+func TestHeldDrainShortensItsProbeRoundsWhenEveryRouterIsAwaitedAgain(t *testing.T) {
+	h := newHarness(t)
+	h.blockedEvidence = createBlockingRouterEvidence()
+	h.blockedEvidence.AllowsPartialProbeRound, h.blockedEvidence.HasReleasedRouters = true, true
+	id := h.holdInPhase(api.PhaseDrain)
+	h.runFor(100*time.Second, time.Second)
+	h.blockedEvidence.HasReleasedRouters = false
+	gate, rounds := &h.FindKey(h.GetRollover(id, h.now).OldSKI).drain, map[uint64]bool{}
+	for range 8 {
+		h.runFor(time.Second, time.Second)
+		rounds[gate.probe.ProbeRound] = true
+	}
+	require.GreaterOrEqual(t, len(rounds), 3)
+}

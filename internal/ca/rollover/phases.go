@@ -91,6 +91,9 @@ func (m *Machine) advanceStage(r *Rollover, now time.Time) {
 	if standby == nil || !standby.IsAcknowledged() {
 		if r.Phase != api.PhasePublish {
 			r.enterPhase(api.PhasePublish, now)
+		} else if standby != nil && r.Emergency && !now.Before(m.computePublicationDeadline(r)) && m.maySwitchTo(r, standby) {
+			// The router sends its routes unsigned until its view has the key, so the drain keeps them reachable.
+			m.startSwitch(r, standby, now)
 		}
 		return
 	}
@@ -101,18 +104,26 @@ func (m *Machine) advanceStage(r *Rollover, now time.Time) {
 	}
 	if r.Phase == api.PhasePublish {
 		r.enterPhase(api.PhaseStage, now)
-	} else if (standby.historyKnown || standby.External) && m.contact.reachable && m.isStageGateOpen(r, standby, now) && r.maySwitch() &&
-		!m.hasQueuedEmergency() { // It pre-empts r, and would have to revoke a standby whose switch has begun.
+	} else if m.isStageGateOpen(r, standby, now) && m.maySwitchTo(r, standby) {
 		if m.awaitsWholeIsland(r) && r.stagedPosition != standby.Position {
 			r.Overridden = true
 			m.recordRolloverEvent(api.EventGateOverridden, r, standby.SKI, now)
 		}
-		m.retireKeys(r)
-		standby.enterState(api.KeyActive)
-		standby.SwitchStartedAt = now
-		r.StageSeconds = now.Sub(r.StartedAt).Seconds()
-		r.enterPhase(api.PhaseSwitch, now)
+		m.startSwitch(r, standby, now)
 	}
+}
+
+func (m *Machine) maySwitchTo(r *Rollover, standby *Key) bool {
+	return (standby.historyKnown || standby.External) && m.contact.reachable && r.maySwitch() &&
+		!m.hasQueuedEmergency() // It pre-empts r, and would have to revoke a standby whose switch has begun.
+}
+
+func (m *Machine) startSwitch(r *Rollover, standby *Key, now time.Time) {
+	m.retireKeys(r)
+	standby.enterState(api.KeyActive)
+	standby.SwitchStartedAt = now
+	r.NewSKI, r.StageSeconds = standby.SKI, now.Sub(r.StartedAt).Seconds()
+	r.enterPhase(api.PhaseSwitch, now)
 }
 
 // maySwitch keeps a rollover that is not urgent from using up the standby while the CA cannot publish the next one.
@@ -143,6 +154,7 @@ func (m *Machine) abortSwitch(r *Rollover, now time.Time) bool {
 		key.enterState(api.KeyStandby) // A recovery rollover offers it again.
 	}
 	m.exposeUnknownKeys()
+	m.exposeUnprovenStandby()
 	m.retireKeys(r)
 	r.NewSKI = model.SKI{}
 	r.StageSeconds = now.Sub(r.StartedAt).Seconds()
@@ -253,6 +265,7 @@ func (m *Machine) advanceDrain(r *Rollover, now time.Time) {
 			key.tightenRetirement(terms)
 		}
 	}
+	m.revokeDrainedKeys(now)
 	if findFirst(m.listRetiringKeys(r), (*Key).isRetired) != nil {
 		deadline, result := m.computeEmergencyDrainDeadline(r)
 		if !r.Emergency || now.Before(deadline) {
@@ -293,6 +306,7 @@ func (m *Machine) advanceRevoke(r *Rollover, now time.Time) {
 		}
 	}
 	r.RevocationAcknowledgedAt = now
+	m.queueSuccessorEmergency(r, now)
 	r.enterPhase(api.PhasePurge, now)
 	if len(keys) == 0 {
 		m.finishRollover(r, api.PhaseDone, now)

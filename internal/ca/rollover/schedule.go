@@ -147,6 +147,7 @@ func (m *Machine) ComputeDeadline(now, limit time.Time) time.Time {
 			considerTime(m.computeFixedWaitEnd(r))
 		case r.Emergency && !r.IsFinished():
 			considerTime(m.computeSwitchDeadline(r))
+			considerTime(m.computePublicationDeadline(r))
 		}
 	}
 	return limit

@@ -24,6 +24,14 @@ var (
 	firstSeed     = flag.Uint64("first-seed", 1, "seed of TestSimulation's first schedule")
 )
 
+// TestMain limits a short run to 100 schedules. Each has one goroutine, so more would show the race detector nothing new.
+func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		*scheduleCount = min(*scheduleCount, 100)
+	}
+	m.Run()
+}
+
 const (
 	faultPeriod    = 24 * testCycle
 	recoveryPeriod = 120 * testCycle // Below the override, so every gate must open on evidence.

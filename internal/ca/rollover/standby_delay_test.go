@@ -32,3 +32,23 @@ func TestScheduledRolloverPublishesTheNextStandbyAtItsSwitch(t *testing.T) {
 	h.holdInPhase(api.PhaseDrain)
 	require.NotNil(t, h.findKeyInState(api.KeyStandby))
 }
+
+func TestOrderDefersTheNextStandbyUntilItsRevocationATimeoutOrAnEmergency(t *testing.T) {
+	for name, endDelay := range map[string]func(h *harness){
+		"revocation": (*harness).unblockAll,
+		"timeout":    func(h *harness) { h.runFor(maxOrderedStandbyDelay-maxStandbyDelay, day) },
+		"emergency": func(h *harness) {
+			h.checkPhase(h.startRequest(api.RolloverRequest{Emergency: true}), api.PhaseDrain)
+			h.runFor(maxStandbyDelay, day)
+		},
+	} {
+		h := newOrderHarness(t)
+		h.blockedPhase = api.PhaseDrain
+		h.followLedger()
+		h.runFor(maxStandbyDelay, day)
+		h.checkPhase(orderedID, api.PhaseDrain)
+		require.Nil(t, h.findKeyInState(api.KeyStandby), name)
+		endDelay(h.harness)
+		require.NotNil(t, h.findKeyInState(api.KeyStandby), name)
+	}
+}

@@ -85,6 +85,10 @@ type Key struct {
 	HasRevocationDecision bool `json:"has_revocation_decision,omitempty"`
 	// SwitchStartedAt is when the key was offered to the router. Its activation clears it.
 	SwitchStartedAt time.Time `json:"switch_started_at,omitzero"`
+	// MayBeExposed means that the CA and the router have restarted together while the key was the standby. See restored_pair.go.
+	MayBeExposed bool `json:"may_be_exposed,omitempty"`
+	// IsDrainUnconfirmed means that routes may remain under the revoked key. See releaseRetiredKeys.
+	IsDrainUnconfirmed bool `json:"drain_unconfirmed,omitempty"`
 	api.KeyTimeline
 
 	// historyKnown means that this process created the key, or the router confirmed its history.
@@ -157,8 +161,6 @@ type observations struct {
 	progressAt, peakAt time.Time
 	// isUnrecorded means that the rollover is an emergency whose request the ledger lacks.
 	isUnrecorded bool
-	// refusedAt is when the repository last refused the new key.
-	refusedAt time.Time
 }
 
 func (r *Rollover) getCause() Cause {
@@ -195,11 +197,11 @@ func (s *State) listRetiringKeys(r *Rollover) []*Key {
 	return slices.DeleteFunc(slices.Clone(s.Keys), func(key *Key) bool { return !slices.Contains(r.RetiringSKIs, key.SKI) })
 }
 
-// trimHistory keeps the latest limit rollovers that isObsolete accepts, and as many revoked keys besides the one that the router holds.
+// trimHistory keeps the latest limit rollovers that isObsolete accepts, and as many revoked keys besides those that may be in use.
 func (s *State) trimHistory(limit int, isObsolete func(*Rollover) bool) {
 	s.Rollovers = trimOldest(s.Rollovers, limit, isObsolete)
 	s.Keys = trimOldest(s.Keys, limit, func(key *Key) bool {
-		return key.isRevocationAcknowledged() && key.SKI != s.DeliveredSKI &&
+		return key.isRevocationAcknowledged() && key.SKI != s.DeliveredSKI && !key.IsDrainUnconfirmed &&
 			s.findRetiringRollover(key, api.PhaseSwitch, api.PhaseDrain, api.PhaseRevoke) == nil
 	})
 }

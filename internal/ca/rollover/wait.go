@@ -36,7 +36,11 @@ func (m *Machine) describeWait(r *Rollover, now time.Time) wait {
 	case r.Phase == api.PhasePurge:
 		return m.describeGateWait(r, "applied the revocation", m.computePurgeDeadline(r), now)
 	case r.Phase == api.PhasePublish && (!m.Policy.External || !m.NeedsKey()):
-		return wait{cause: api.WaitRepository, reason: "the repository has not acknowledged the new certificate"}
+		result := wait{cause: api.WaitRepository, reason: "the repository has not acknowledged the new certificate"}
+		if r.Emergency {
+			result.deadline = m.computePublicationDeadline(r)
+		}
+		return result
 	}
 	result := m.describeRouterWait(r)
 	if r.Emergency {

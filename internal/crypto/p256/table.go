@@ -32,13 +32,19 @@ func (t *table) getWindow(index int) []entry {
 	return t.entries[index*t.countWindowEntries():][:t.countWindowEntries()]
 }
 
-// computePowers returns 2^i * point for i < count.
-func computePowers(b *backend[words], point *entry, count int) []entry {
+// computePowers returns, in order, 2^(run*spacing + i) * point for run < runCount and i < runLength, which is at most spacing.
+func computePowers(b *backend[words], point *entry, runCount, runLength, spacing int) []entry {
+	count := runCount * runLength
 	w := b.acquireWorkspace()
 	defer w.release()
 	current := w.convertToXYZZ([]words{point[0]}, []words{point[1]})
 	all := w.convertToXYZZ(w.elements.allocate(count), w.elements.allocate(count))
 	for i := range count {
+		if i > 0 && i%runLength == 0 {
+			for range spacing - runLength {
+				w.doublePoints(&current)
+			}
+		}
 		all.x[i], all.y[i], all.zz[i], all.zzz[i] = current.x[0], current.y[0], current.zz[0], current.zzz[0]
 		w.doublePoints(&current)
 	}
@@ -56,10 +62,9 @@ func (b *backend[E]) buildTable(point *entry, layout tableLayout) *table {
 	t := &table{tableLayout: layout}
 	t.allocateEntries()
 	windowCount := layout.countWindows()
-	spacing := layout.windowBits * layout.passCount
-	powers := computePowers(b.scalar, point, (windowCount-1)*spacing+layout.windowBits)
+	powers := computePowers(b.scalar, point, windowCount, layout.windowBits, layout.windowBits*layout.passCount)
 	for i := range windowCount {
-		t.getWindow(i)[0] = powers[i*spacing]
+		t.getWindow(i)[0] = powers[i*layout.windowBits]
 	}
 	w := b.acquireWorkspace()
 	defer w.release()
@@ -73,7 +78,7 @@ func (b *backend[E]) buildTable(point *entry, layout tableLayout) *table {
 			for lane := range laneCount {
 				addition := first + min(lane, count-1)
 				references[lane] = makeReference(&t.entries[locateInput(addition)])
-				references[laneCount+lane] = makeReference(&powers[addition>>step*spacing+step+1])
+				references[laneCount+lane] = makeReference(&powers[addition>>step*layout.windowBits+step+1])
 			}
 			for lane, sum := range w.addDistinctPairs(references)[:count] {
 				t.entries[locateInput(first+lane)+filled] = sum

@@ -24,7 +24,7 @@ var getPadding = sync.OnceValue(func() *padding {
 		panic("p256: invalid padding scalar: " + err.Error())
 	}
 	point := decodePoint(key.PublicKey().Bytes())
-	p := &padding{points: computePowers(newPortableBackend(), &point, maxTermCount)}
+	p := &padding{points: computePowers(newPortableBackend(), &point, maxTermCount, 1, 1)}
 	var power words
 	decodeWords(&power, seed[:])
 	for d := 1; d < maxTermCount; d++ {

@@ -5,9 +5,11 @@ package audit
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
-	"maps"
+	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +26,8 @@ const stateRetryInterval = time.Second
 type Options struct {
 	// AllSignatures verifies every recorded signature instead of a sample of about a second's work.
 	AllSignatures bool
+	// Since, unless it is zero, limits the verdict and the counts to what happened from then on.
+	Since time.Time
 	// Progress may be nil.
 	Progress *progress.Reporter
 }
@@ -35,14 +39,17 @@ type auditor struct {
 	options Options
 }
 
-// Run audits the running lab that m describes, over its whole life. An error
+// Run audits the running lab that m describes, by default over its whole life. An error
 // means that there is no verdict; a violated promise is reported in Report.
 func Run(ctx context.Context, m *inventory.Inventory, options Options) (*Report, error) {
 	startedAt := time.Now()
+	if options.Since.After(startedAt) {
+		return nil, fmt.Errorf("since %s is in the future, so the audit would judge no transition", options.Since.Format(time.RFC3339))
+	}
 	step := options.Progress.Start("Auditing", 3)
 	defer step.Abort()
 	a := &auditor{local: newLocalHost(m, m.Nodes), options: options}
-	a.hosts = listRemoteHosts(m)
+	a.hosts = listRemoteHosts(m, a.local.fabric)
 	if len(a.hosts) <= 1 {
 		a.hosts = []host{a.local}
 	}
@@ -50,14 +57,17 @@ func Run(ctx context.Context, m *inventory.Inventory, options Options) (*Report,
 	if err != nil {
 		return nil, err
 	}
+	defer trace.changes.closeFile()
 	step.Add(1)
+	tracedAt := time.Now()
 	parts, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*checker.Findings, error) {
-		return h.evaluateLogs(ctx, trace.newRequest(h.listRouters()))
+		return h.evaluateLogs(ctx, trace.checkRequest, trace.changes.readRouter)
 	})
 	if err != nil {
 		return nil, err
 	}
 	step.Add(1)
+	evaluatedAt := time.Now()
 	findings, tableCount, err := a.evaluateCurrentState(ctx, trace)
 	if err != nil {
 		return nil, err
@@ -66,24 +76,27 @@ func Run(ctx context.Context, m *inventory.Inventory, options Options) (*Report,
 	parts = append(parts, findings, checker.EvaluateCAs(trace.history, trace.getCutoffTime()))
 	report := newReport(mergeFindings(parts), trace.history, m.SampleOneIn)
 	report.SkippedTableCount = len(m.ListNodes(identity.RoleRouter)) - tableCount
+	report.LongestBacklogSeconds = trace.Activities.FindLongestBacklog().Seconds()
 	report.ErasedLogSeconds = trace.Activities.SumErasedPeriods().Seconds()
 	report.AuditSeconds = time.Since(startedAt).Seconds()
+	report.StepSeconds = StepSeconds{
+		trace.scannedAt.Sub(startedAt).Seconds(), tracedAt.Sub(trace.scannedAt).Seconds(), evaluatedAt.Sub(tracedAt).Seconds(),
+		time.Since(evaluatedAt).Seconds(),
+	}
+	report.Since = options.Since
 	return report, nil
 }
 
 // causeTrace is the lab's history, and the route changes that it explains.
 type causeTrace struct {
-	checkRequest
-	history *checker.History
+	*checkRequest
+	history     *checker.History
+	changes     *changeStore
+	lastChanges checker.Bursts
+	scannedAt   time.Time
 }
 
-// newRequest returns the request for evaluating the logs of routers, or only tables if there are none.
-func (t *causeTrace) newRequest(routers []*inventory.Node) *checkRequest {
-	request := t.checkRequest
-	request.Activities = t.Activities.SelectChanges(t.history.Fabric, routers)
-	return &request
-}
-
+// traceCauses returns a trace whose changes the caller must close.
 func (a *auditor) traceCauses(ctx context.Context) (*causeTrace, error) {
 	evidence, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*checker.Evidence, error) {
 		return h.collectEvidence(ctx)
@@ -94,25 +107,48 @@ func (a *auditor) traceCauses(ctx context.Context) (*causeTrace, error) {
 	if err != nil {
 		return nil, err
 	}
-	trace := &causeTrace{checkRequest: checkRequest{Evidence: evidence, AllSignatures: a.options.AllSignatures}}
-	trace.history, err = a.local.newHistory(&trace.checkRequest)
-	if err != nil {
+	evidence[0].Since = a.options.Since
+	scanRequest := newCheckRequest(evidence, nil, a.options.AllSignatures)
+	trace := &causeTrace{checkRequest: newCheckRequest(evidence, checker.Activities{}, a.options.AllSignatures)}
+	if trace.changes, err = newChangeStore(); err != nil {
 		return nil, err
 	}
-	if trace.history.IsLabDown(time.Now()) {
-		return nil, errors.New("the lab is stopped or has not converged: run 'pathseal lab up' first")
-	}
-	parts, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*checker.Activities, error) {
-		return h.scanLogs(ctx, &trace.checkRequest)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		trace.history, err = a.local.newHistory(scanRequest)
+		if err == nil && trace.history.IsLabDown(time.Now()) {
+			return errors.New("the lab is stopped or has not converged: run 'pathseal lab up' first")
+		}
+		return err
 	})
+	var mutex sync.Mutex
+	addScan := func(scan routerScan) error {
+		var activity checker.Activity
+		err := json.Unmarshal(scan.Activity, &activity)
+		activity.DropPrefixRanges()
+		mutex.Lock()
+		trace.Activities[scan.Router] = activity
+		mutex.Unlock()
+		return errors.Join(err, trace.changes.writeScan(scan))
+	}
+	for _, h := range a.hosts {
+		group.Go(func() error { return h.scanLogs(groupContext, scanRequest, addScan) })
+	}
+	err = group.Wait()
+	trace.scannedAt = time.Now()
+	if err == nil {
+		tracer := checker.NewTracer(trace.history, trace.Activities)
+		trace.lastChanges = tracer.LastChanges
+		err = trace.changes.replacePartitions(ctx, trace.history.CountPartitions(), tracer.TracePartition)
+	}
 	if err != nil {
+		trace.changes.closeFile()
 		return nil, err
 	}
-	activities := checker.Activities{}
-	for _, part := range parts {
-		maps.Copy(activities, *part)
+	for name, activity := range trace.Activities {
+		activity.ExternalUpdates = nil
+		trace.Activities[name] = activity
 	}
-	trace.Activities = checker.TraceCauses(trace.history, activities)
 	return trace, nil
 }
 
@@ -142,6 +178,7 @@ func (a *auditor) evaluateCurrentState(ctx context.Context, trace *causeTrace) (
 		if err != nil {
 			return nil, 0, err
 		}
+		trace.changes.closeFile()
 		findings = state.evaluateAgainst(trace)
 		hasNewKeys := findings.Counts[checker.P1].Violations > 0 && trace.history.CountKeys() > previousKeyCount
 		differenceCount := findings.Exemptions[checker.ReasonConverging].Count
@@ -159,9 +196,8 @@ func (a *auditor) evaluateCurrentState(ctx context.Context, trace *causeTrace) (
 
 func (a *auditor) readState(ctx context.Context, trace *causeTrace) (*labState, error) {
 	state := &labState{period: checker.Interval{Start: trace.getCutoffTime()}}
-	request := trace.newRequest(nil)
 	results, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*tableResult, error) {
-		return h.evaluateTables(ctx, request)
+		return h.evaluateTables(ctx, trace.checkRequest)
 	})
 	if err != nil {
 		return nil, err
@@ -177,7 +213,7 @@ func (a *auditor) readState(ctx context.Context, trace *causeTrace) (*labState, 
 
 func (s *labState) evaluateAgainst(trace *causeTrace) *checker.Findings {
 	findings := mergeFindings(s.parts)
-	findings.Merge(checker.EvaluateTables(trace.history, trace.Activities, s.tables, s.period))
+	findings.Merge(checker.EvaluateTables(trace.history, trace.Activities, trace.lastChanges, s.tables, s.period))
 	for _, content := range s.replicas {
 		findings.Merge(checker.EvaluateReplica(trace.history, content))
 	}

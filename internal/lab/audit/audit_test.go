@@ -36,13 +36,18 @@ func TestAuditSharesNoValidationCodeWithRouter(t *testing.T) {
 	}
 }
 
+func TestAuditRefusesAFutureSince(t *testing.T) {
+	_, err := audit.Run(t.Context(), nil, audit.Options{Since: time.Now().Add(time.Hour)})
+	require.ErrorContains(t, err, "is in the future")
+}
+
 func TestAuditOfLabOnTwoHosts(t *testing.T) {
 	subnet := fmt.Sprintf("127.%d.%d", 1+rand.IntN(250), rand.IntN(256))
 	hosts := []string{subnet + ".201", subnet + ".202"}
 	m := labtest.Start(t, "--preset", "small", "--prefixes", "200", "--cycle", "10s", "--hosts", hosts[0]+","+hosts[1])
-	runAudit := func(expectedExitCode int) (report audit.Report) {
+	runAudit := func(expectedExitCode int, flags ...string) (report audit.Report) {
 		t.Helper()
-		result := labtest.RunCommand(t, "lab", "audit", m.Directory, "--all-signatures", "--json")
+		result := labtest.RunCommand(t, append([]string{"lab", "audit", m.Directory, "--all-signatures", "--json"}, flags...)...)
 		err := json.Unmarshal([]byte(result.Stdout), &report)
 		if err != nil || result.ExitCode != expectedExitCode || report.Passed != (expectedExitCode == 0) {
 			t.Fatalf("expected exit code %d and a report (%v): %+v", expectedExitCode, err, result)
@@ -61,6 +66,9 @@ func TestAuditOfLabOnTwoHosts(t *testing.T) {
 	if len(report.Rollovers) != 1 || signatures.VerifiedCount == 0 || signatures.VerifiedCount != signatures.RecordedCount {
 		t.Errorf("expected one rollover and every signature verified: %+v", report)
 	}
+	later := runAudit(0, "--since", time.Now().Format(time.RFC3339Nano))
+	require.Empty(t, later.Rollovers)
+	require.Less(t, later.Promises["P2"].Checked, report.Promises["P2"].Checked)
 
 	if err := supervisor.NewClient(m).KillNodes(t.Context(), m.FindNode("router:r24")); err != nil {
 		t.Fatal(err)

@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -26,17 +28,45 @@ const signaturesPerCore = 30_000
 // host is the part of an audit that runs where the logs are.
 type host interface {
 	collectEvidence(context.Context) (*checker.Evidence, error)
-	listRouters() []*inventory.Node
-	scanLogs(context.Context, *checkRequest) (*checker.Activities, error)
-	evaluateLogs(context.Context, *checkRequest) (*checker.Findings, error)
+	// scanLogs passes the result for each router to consume, which must be safe for concurrent use.
+	scanLogs(ctx context.Context, request *checkRequest, consume func(routerScan) error) error
+	// evaluateLogs reads from traced the changes of the peers of the host's routers.
+	evaluateLogs(ctx context.Context, request *checkRequest, traced changeSource) (*checker.Findings, error)
 	evaluateTables(context.Context, *checkRequest) (*tableResult, error)
 }
 
+// routerScan is a router's checker.Activity in JSON, and its Changes.
+type routerScan struct {
+	Router   string
+	Activity []byte
+	Changes  []encodedPartition
+}
+
+// decodeActivity returns the activity with its Changes.
+func (s routerScan) decodeActivity() (activity checker.Activity, err error) {
+	if err = json.Unmarshal(s.Activity, &activity); err == nil {
+		activity.Changes, err = decodePartitions(s.Changes)
+	}
+	return activity, err
+}
+
+// changeSource returns the scan of a router, with its traced changes in the order of their partitions.
+type changeSource func(router string) (routerScan, error)
+
+// checkRequest is the same for all hosts.
 type checkRequest struct {
 	Evidence []*checker.Evidence
-	// Activities is the result of checker.TraceCauses. It is nil in a request to scan.
+	// Activities lacks Changes, ExternalUpdates and prefix ranges, which only a router's peers need. It is nil in a request to scan.
 	Activities    checker.Activities
 	AllSignatures bool
+	// getEncoding returns the result of encodeRequest, which all remote hosts share.
+	getEncoding func() ([]byte, error)
+}
+
+func newCheckRequest(evidence []*checker.Evidence, activities checker.Activities, allSignatures bool) *checkRequest {
+	request := &checkRequest{Evidence: evidence, Activities: activities, AllSignatures: allSignatures}
+	request.getEncoding = sync.OnceValues(func() ([]byte, error) { return encodeRequest(request) })
+	return request
 }
 
 // getCutoffTime returns the time up to which the evidence of every host is complete.
@@ -93,8 +123,6 @@ func (h *localHost) getVerifier(request *checkRequest) *checker.Verifier {
 	return h.verifier
 }
 
-func (h *localHost) listRouters() []*inventory.Node { return h.routers }
-
 func (h *localHost) newHistory(request *checkRequest) (*checker.History, error) {
 	origins, err := h.loadOrigins()
 	if err != nil {
@@ -141,25 +169,38 @@ func readLogs[Result any](ctx context.Context, h *localHost, cutoff time.Time,
 	})
 }
 
-func (h *localHost) scanLogs(ctx context.Context, request *checkRequest) (*checker.Activities, error) {
+func (h *localHost) scanLogs(ctx context.Context, request *checkRequest, consume func(routerScan) error) error {
 	history, err := h.newHistory(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// With clock skew, a change at a peer can have a later time than its effect.
-	scanned, err := readLogs(ctx, h, request.getCutoffTime().Add(flushDelay),
-		func(router *inventory.Node) (func(*transition.Record), func(time.Time) checker.Activity) {
+	errs, err := readLogs(ctx, h, request.getCutoffTime().Add(flushDelay),
+		func(router *inventory.Node) (func(*transition.Record), func(time.Time) error) {
 			scanner := checker.NewScanner(history, router)
-			return scanner.AddRecord, scanner.FinishScan
+			return scanner.AddRecord, func(end time.Time) error {
+				activity := scanner.FinishScan(end)
+				encoded, err := json.Marshal(activity)
+				if err != nil {
+					return err
+				}
+				return consume(routerScan{router.Name, encoded, encodePartitions(activity.Changes)})
+			}
 		})
-	activities := checker.Activities{}
-	for index, activity := range scanned {
-		activities[h.routers[index].Name] = activity
-	}
-	return &activities, err
+	return cmp.Or(err, cmp.Or(errs...))
 }
 
-func (h *localHost) evaluateLogs(ctx context.Context, request *checkRequest) (*checker.Findings, error) {
+func (h *localHost) evaluateLogs(ctx context.Context, request *checkRequest, traced changeSource) (*checker.Findings, error) {
+	activities := checker.Activities{}
+	for _, name := range h.fabric.ListPeerNames(h.routers) {
+		scan, err := traced(name)
+		if err == nil {
+			activities[name], err = scan.decodeActivity()
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read the changes of router %s: %w", name, err)
+		}
+	}
 	history, err := h.newHistory(request)
 	if err != nil {
 		return nil, err
@@ -167,7 +208,7 @@ func (h *localHost) evaluateLogs(ctx context.Context, request *checkRequest) (*c
 	verifier := h.getVerifier(request)
 	parts, err := readLogs(ctx, h, request.getCutoffTime(),
 		func(router *inventory.Node) (func(*transition.Record), func(time.Time) *checker.Findings) {
-			routerChecker := checker.NewRouterChecker(history, request.Activities, router, verifier)
+			routerChecker := checker.NewRouterChecker(history, activities, router, verifier)
 			return routerChecker.AddRecord, routerChecker.FinishLog
 		})
 	return mergeFindings(parts), err

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"pathseal.example/pathseal/internal/lab/audit/checker"
 	"pathseal.example/pathseal/internal/node/api"
@@ -32,9 +33,22 @@ type Report struct {
 	LegacyExposedRouteCount int `json:"legacy_exposed_route_count"`
 	// SkippedTableCount counts the routers whose tables were not read, because a fault was in effect.
 	SkippedTableCount int `json:"skipped_table_count"`
+	// LongestBacklogSeconds is the length of the longest checker.Backlog.
+	LongestBacklogSeconds float64 `json:"longest_backlog_seconds"`
 	// ErasedLogSeconds bounds the router-seconds whose records power losses have erased.
-	ErasedLogSeconds float64 `json:"erased_log_seconds"`
-	AuditSeconds     float64 `json:"audit_seconds"`
+	ErasedLogSeconds float64     `json:"erased_log_seconds"`
+	AuditSeconds     float64     `json:"audit_seconds"`
+	StepSeconds      StepSeconds `json:"step_seconds"`
+	// Since is Options.Since.
+	Since time.Time `json:"since,omitzero"`
+}
+
+// StepSeconds divides Report.AuditSeconds.
+type StepSeconds struct {
+	Scan   float64 `json:"scan"`
+	Trace  float64 `json:"trace"`
+	Logs   float64 `json:"logs"`
+	Tables float64 `json:"tables"`
 }
 
 // SignatureSample says which signatures the audit verified again.

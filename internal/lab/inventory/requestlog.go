@@ -16,13 +16,19 @@ import (
 	"pathseal.example/pathseal/internal/revocation"
 )
 
-const requestLogName = "requests.jsonl"
+const (
+	requestLogName = "requests.jsonl"
+	// minSlowRequestDuration is below the audit's shortest settle time.
+	minSlowRequestDuration = 5 * time.Second
+)
 
 // RequestRecord is one line of the request log: a command that the lab's clients were about to send
 // to a node. The node may have refused it or never received it.
 type RequestRecord struct {
 	Version int       `json:"version"`
 	Time    time.Time `json:"time"`
+	// EndedAt is set in a second record of a slow request to api.PathOriginate: when the node answered or the client stopped waiting.
+	EndedAt time.Time `json:"ended_at,omitzero"`
 	// Node is a node ID.
 	Node string `json:"node"`
 	Path string `json:"path"`
@@ -82,22 +88,28 @@ func (m *Inventory) recordRequests(asn uint32, client *httpapi.Client) *httpapi.
 
 // RoundTrip implements http.RoundTripper.
 func (r *requestRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
-	if node := r.nodesByAddress[request.URL.Host]; node != nil && request.Method != http.MethodGet && request.URL.Path != api.PathRecordAll {
-		if err := r.appendRequest(node, request); err != nil {
-			if request.Body != nil {
-				err = errors.Join(err, request.Body.Close())
-			}
-			return nil, err
+	node := r.nodesByAddress[request.URL.Host]
+	if node == nil || request.Method == http.MethodGet || request.URL.Path == api.PathRecordAll {
+		return r.next.RoundTrip(request)
+	}
+	record := RequestRecord{Version: Version, Time: time.Now(), Node: node.ID, Path: request.URL.Path}
+	if err := r.appendRequest(record, request); err != nil {
+		if request.Body != nil {
+			err = errors.Join(err, request.Body.Close())
 		}
-		if !r.isDirty.Swap(true) {
-			go r.syncLog()
+		return nil, err
+	}
+	response, err := r.next.RoundTrip(request)
+	if record.EndedAt = time.Now(); record.Path == api.PathOriginate && record.EndedAt.Sub(record.Time) >= minSlowRequestDuration {
+		if err := r.appendRequest(record, request); err != nil {
+			slog.Warn("the lab's request log lacks the end of a slow request", "error", err)
 		}
 	}
-	return r.next.RoundTrip(request)
+	return response, err
 }
 
-func (r *requestRecorder) appendRequest(node *Node, request *http.Request) error {
-	record := RequestRecord{Version: Version, Time: time.Now(), Node: node.ID, Path: request.URL.Path}
+// appendRequest completes record with the body of request.
+func (r *requestRecorder) appendRequest(record RequestRecord, request *http.Request) error {
 	target := map[string]any{api.PathOriginate: &record.Originations, api.PathRollovers: &record.Rollover}[record.Path]
 	if target != nil && request.GetBody != nil {
 		body, err := request.GetBody()
@@ -106,7 +118,11 @@ func (r *requestRecorder) appendRequest(node *Node, request *http.Request) error
 		}
 		_ = json.NewDecoder(body).Decode(target) // The node refuses a malformed body.
 	}
-	return r.inventory.appendLine(requestLogName, record)
+	err := r.inventory.appendLine(requestLogName, record)
+	if err == nil && !r.isDirty.Swap(true) {
+		go r.syncLog()
+	}
+	return err
 }
 
 func (r *requestRecorder) syncLog() {

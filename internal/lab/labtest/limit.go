@@ -26,14 +26,23 @@ func acquireLabSlot(t testing.TB) {
 	if virtualHost != nil {
 		return
 	}
-	for name := t.Name(); name != "."; name = path.Dir(name) {
-		if _, isHolder := slotHolders.Load(name); isHolder {
-			return
-		}
+	if containsTestOrAncestor(&slotHolders, t) {
+		return
+	} else if !containsTestOrAncestor(&repeatedTests, t) {
+		skipUnlessSelected(t, selectionReal)
 	}
 	acquireCores(t, coresPerLab)
 	slotHolders.Store(t.Name(), true)
 	t.Cleanup(func() { slotHolders.Delete(t.Name()) })
+}
+
+func containsTestOrAncestor(names *sync.Map, t testing.TB) bool {
+	for name := t.Name(); name != "."; name = path.Dir(name) {
+		if _, isFound := names.Load(name); isFound {
+			return true
+		}
+	}
+	return false
 }
 
 // acquireCores waits until coreCount cores are free, and holds them until t ends.

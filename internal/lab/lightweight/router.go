@@ -193,6 +193,6 @@ func (s *cacheSession) HandleError(_ error, isConnected bool) {
 func (s *cacheSession) GetRevocationCursor() revocation.Cursor { return s.cursor }
 
 // AddRevocations implements rtr.RevocationReceiver.
-func (s *cacheSession) AddRevocations(_ []*revocation.Record, next revocation.Cursor) {
+func (s *cacheSession) AddRevocations(_ []*revocation.Record, next revocation.Cursor, _ clock.Remote) {
 	s.cursor = next
 }

@@ -81,6 +81,8 @@ type MemberProgress struct {
 	// ManualCause says why the member must act by hand. ExternalRouters names its external routers that have a key left.
 	ManualCause     string   `json:"manual_cause,omitempty"`
 	ExternalRouters []string `json:"external_routers,omitempty"`
+	// IsCAUnknown means that its CA has either stopped, or follows a replica that does not answer or has just started.
+	IsCAUnknown bool `json:"ca_unknown,omitempty"`
 }
 
 // ListManualMembers returns the members that must act by hand.
@@ -93,7 +95,17 @@ func (p *OrderProgress) ListManualMembers() (members []MemberProgress) {
 	return members
 }
 
-// IsFinished reports whether no key is left, and no running CA waits for a purge.
+// CountUnknownCAs counts the members with IsCAUnknown.
+func (p *OrderProgress) CountUnknownCAs() (count int) {
+	for _, member := range p.Progress {
+		if member.IsCAUnknown {
+			count++
+		}
+	}
+	return count
+}
+
+// IsFinished reports whether no key is left, and no CA that may be running waits for a purge.
 func (p *OrderProgress) IsFinished() bool {
 	return !slices.ContainsFunc(p.Progress, func(member MemberProgress) bool {
 		return member.RemainingKeyCount > 0 || member.State == MemberPurging && member.ManualCause != ManualStoppedCA
@@ -104,6 +116,9 @@ func (p *OrderProgress) IsFinished() bool {
 type CAPresence struct {
 	// ASNs lists the members of which a CA follows the ledger at this replica.
 	ASNs []uint32 `json:"asns,omitempty"`
+	// CoveredReplicas names the replicas at which no other CA can be waiting: this one, unless it has just started,
+	// and for the leader those that have been unreachable for so long that their CAs have moved.
+	CoveredReplicas []string `json:"covered_replicas,omitempty"`
 	// ExternalRouters is set by the leader, for each member with a router that cannot report, if its CA has listed them.
 	ExternalRouters map[uint32][]string `json:"external_routers,omitempty"`
 }

@@ -129,6 +129,8 @@ type Rollover struct {
 	// IsOldKeyRevoked means that the replicas have stored the revocation records of OldSKI and the other earlier keys,
 	// which the ledger lacks so far.
 	IsOldKeyRevoked bool `json:"old_key_revoked,omitempty"`
+	// SuccessorID names the emergency that completes this one, whose new key the router may have held before a restore.
+	SuccessorID string `json:"successor_id,omitempty"`
 	// SwitchResult and DrainResult say how those phases ended, and are empty for one that did not run.
 	// ResignSeconds is a measured re-sign time only with DrainComplete.
 	SwitchResult string `json:"switch_result,omitempty"`

@@ -68,4 +68,6 @@ type SigningKeyStatus struct {
 	SuspectedSKIs []model.SKI `json:"suspected_skis,omitempty"`
 	// Lease is the newest lease that the router has persisted.
 	Lease LeaseID `json:"lease,omitzero"`
+	// NeedsCacheTunnel means that the router has only standard caches, and asks its CA for a connection to one of the federation's.
+	NeedsCacheTunnel bool `json:"needs_cache_tunnel,omitempty"`
 }

@@ -13,6 +13,9 @@ func (c *Credentials) NewDependent(leaf Leaf) (*Credentials, error) {
 	return dependent, nil
 }
 
+// IsDependent reports whether c is a result of NewDependent.
+func (c *Credentials) IsDependent() bool { return c.trustSource != nil }
+
 // ReplaceDependentLeaf renews a result of NewDependent.
 func (c *Credentials) ReplaceDependentLeaf(leaf Leaf) error {
 	renewed, err := c.trustSource.NewDependent(leaf)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -37,6 +36,8 @@ type DialerOptions struct {
 	Handler http.Handler
 	Logger  *slog.Logger
 	Cycle   time.Duration
+	// DataDirectory is optional. It lets a CA notice a copy of Credentials that has connected while the router was stopped.
+	DataDirectory Instance
 	// ObserveOutages receives, whenever they change, the errors of the addresses that have had no connection for a cycle.
 	ObserveOutages func(error)
 }
@@ -45,8 +46,7 @@ type DialerOptions struct {
 type Dialer struct {
 	options   DialerOptions
 	changed   chan struct{}
-	processID uint64
-	startedAt time.Time
+	instances instances
 
 	mutex     sync.Mutex
 	addresses []string
@@ -56,7 +56,8 @@ type Dialer struct {
 // NewDialer returns a Dialer without addresses.
 func NewDialer(options DialerOptions) *Dialer {
 	return &Dialer{
-		options: options, changed: make(chan struct{}, 1), processID: rand.Uint64(), startedAt: time.Now(), outages: map[string]error{},
+		options: options, changed: make(chan struct{}, 1), instances: instances{newInstance(), options.DataDirectory},
+		outages: map[string]error{},
 	}
 }
 
@@ -179,7 +180,7 @@ func (d *Dialer) openConnection(ctx context.Context, address string) (_ *upgrade
 		return nil, err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocolName}}
-	request.Header.Set(processHeader, fmt.Sprintf(processFormat, d.processID, time.Since(d.startedAt).Milliseconds()))
+	d.instances.writeHeaders(request.Header)
 	if err := request.Write(secured); err != nil {
 		return nil, err
 	}

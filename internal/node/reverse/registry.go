@@ -56,25 +56,19 @@ type routerState struct {
 	// answerer is the process that has last answered a request, which was sent at answeredAt.
 	answerer   process
 	answeredAt time.Time
-	// displacer is the last process that has answered the CA while another with the same TLS key was running.
+	// displacer is the last process that has answered the CA while another process or data directory with the same TLS key existed.
 	displacer process
 }
 
 // process describes the other end of a connection.
 type process struct {
-	id        uint64
-	startedAt time.Time
+	instances instances
 	address   string
 	keyDigest [sha256.Size]byte
 }
 
-// describeProcess gives a startedAt that is not before the true one. A request without processHeader counts as a new process.
 func describeProcess(request *http.Request) process {
-	described := process{address: request.RemoteAddr, keyDigest: sha256.Sum256(request.TLS.PeerCertificates[0].RawSubjectPublicKeyInfo)}
-	var uptimeMilliseconds int64
-	_, _ = fmt.Sscanf(request.Header.Get(processHeader), processFormat, &described.id, &uptimeMilliseconds)
-	described.startedAt = time.Now().Add(-time.Duration(uptimeMilliseconds) * time.Millisecond)
-	return described
+	return process{readInstances(request.Header), request.RemoteAddr, sha256.Sum256(request.TLS.PeerCertificates[0].RawSubjectPublicKeyInfo)}
 }
 
 // observeProcess compares a process that has connected with its predecessor. Only another TLS key clears displacer.
@@ -82,7 +76,7 @@ func (s *routerState) observeProcess(next process) {
 	if next.keyDigest != s.displacer.keyDigest {
 		s.displacer = process{}
 	}
-	if next.keyDigest == s.answerer.keyDigest && next.id != s.answerer.id && next.startedAt.Before(s.answeredAt) {
+	if next.keyDigest == s.answerer.keyDigest && next.instances.overlapsWith(s.answerer.instances, s.answeredAt) {
 		s.displacer = s.answerer
 	}
 }
@@ -224,7 +218,7 @@ func (r *Registry) findConnection(name string) (connection *clientConnection, de
 }
 
 // FindDuplicate returns the address from which a second process with the router's credentials has been refused within the last minute,
-// or else that from which one has held the connection while the other was running.
+// or else that from which one has held the connection while the other existed.
 func (r *Registry) FindDuplicate(name string) (address string, isFound bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

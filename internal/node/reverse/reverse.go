@@ -22,8 +22,6 @@ const Path = "/v1/router-connection"
 
 const (
 	protocolName = "pathseal-reverse/1"
-	// processHeader has a random number that identifies the dialling process, and that process's uptime in milliseconds.
-	processHeader, processFormat = "Pathseal-Process", "%x %d"
 	// maxRedialDelay bounds the delay between two attempts to reach a CA that is down.
 	maxRedialDelay = time.Second
 	// redialTimeout is the time within which a running router replaces a connection that has ended.

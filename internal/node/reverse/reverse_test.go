@@ -73,6 +73,10 @@ type testRouter struct {
 }
 
 func startRouter(t *testing.T, credentials *identity.Credentials, label string, addresses ...string) *testRouter {
+	return startRouterInDirectory(t, credentials, label, t.TempDir(), addresses...)
+}
+
+func startRouterInDirectory(t *testing.T, credentials *identity.Credentials, label, directory string, addresses ...string) *testRouter {
 	mux := httpapi.NewMux(credentials)
 	allowCA := httpapi.AllowSameNetwork(identity.RoleCA)
 	httpapi.HandleJSON(mux, "POST /echo", allowCA, func(request *http.Request, input string) (string, error) {
@@ -81,6 +85,7 @@ func startRouter(t *testing.T, credentials *identity.Credentials, label string, 
 	router := &testRouter{}
 	router.Dialer = NewDialer(DialerOptions{
 		Credentials: credentials, Handler: mux, Logger: discardLogger, Cycle: time.Millisecond,
+		DataDirectory:  LoadInstance(filepath.Join(directory, "id")),
 		ObserveOutages: func(err error) { router.outage.Store(&err) },
 	})
 	router.SetAddresses(addresses)
@@ -164,6 +169,27 @@ func TestCopyThatWinsAReconnectionIsReportedUntilTheKeyIsReplaced(t *testing.T) 
 	require.True(t, connectRouter(restarted, "restarted"))
 	require.True(t, connectRouter(startRouter(t, credentials, "later"), "later"))
 	require.False(t, connectRouter(startRouter(t, federation.IssueCredentials(testASN, identity.RoleRouter, "r1"), "joined"), "joined"))
+}
+
+func TestCopyThatConnectsForAStoppedRouterIsReportedAtItsReturn(t *testing.T) {
+	t.Parallel()
+	federation := identitytest.NewFederation(t)
+	authority := startCA(t, federation.IssueCredentials(testASN, identity.RoleCA, "ca"), "127.0.0.1:0")
+	credentials := federation.IssueCredentials(testASN, identity.RoleRouter, "r1")
+	runRouter := func(label, directory string) (isDuplicated bool) {
+		router := startRouterInDirectory(t, credentials, label, directory, authority.address)
+		authority.waitForAnswer(t, "r1", label+" ca input")
+		_, isDuplicated = authority.FindDuplicate("r1")
+		router.stopRouter()
+		authority.waitForAnswer(t, "r1", "")
+		return isDuplicated
+	}
+	require.False(t, runRouter("first", t.TempDir()))
+	directory := t.TempDir()
+	require.False(t, runRouter("reinstalled", directory))
+	require.False(t, runRouter("restarted", directory))
+	require.False(t, runRouter("copy", t.TempDir()))
+	require.True(t, runRouter("returned", directory))
 }
 
 func TestSilentConnectionIsReplaced(t *testing.T) {

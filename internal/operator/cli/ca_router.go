@@ -85,6 +85,6 @@ func newEnrolRouterCommand() *cobra.Command {
 	command.Flags().BoolVar(&router.DialsCA, "dials-ca", false, "the router connects to the CA, so it needs no inbound port")
 	command.Flags().BoolVar(&router.External, "external", false, "the router is another vendor's and generates its own keys")
 	command.Flags().Var((*asnFlag)(&router.ASN), "asn", "the router's AS number, if it is an additional one of the member")
-	command.Flags().BoolVar(&router.StandardRTR, "standard-rtr", false, "the router uses standard RTR caches and cannot report")
+	command.Flags().BoolVar(&router.StandardRTR, "standard-rtr", false, "the router uses standard RTR caches and cannot report its view")
 	return command
 }

@@ -46,7 +46,8 @@ func TestDeploymentGuide(t *testing.T) {
 		"current": scriptBeforeBackup + labtest.ExtractScript(t, manualDirectory+"credentials.md", "") + scriptFromBackup,
 		"v0.1.0":  string(testutil.Must(os.ReadFile("testdata/deployment-v0.1.0.txt"))),
 		"v0.2.0":  string(testutil.Must(os.ReadFile("testdata/deployment-v0.2.0.txt"))),
-		"v0.3.0":  string(testutil.Must(os.ReadFile("testdata/deployment-v0.3.0.txt"))),
+		// The guide of commit 8d20c4c has the same commands, byte for byte.
+		"v0.3.0": string(testutil.Must(os.ReadFile("testdata/deployment-v0.3.0.txt"))),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

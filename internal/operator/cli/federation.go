@@ -107,11 +107,14 @@ func newFederationResponseCommand(
 			if err := answer(command, federation, exchange); err != nil {
 				return err
 			}
-			if federation.IsFounding() {
-				printWarnings(command, fmt.Sprintf("the change is queued until a trust anchor on %s commits it: %v",
-					arguments[0], federation.GetConnectError()))
+			if !federation.IsFounding() {
+				return printWrittenFiles(command, exchange.ResponsePath)
 			}
-			return printWrittenFiles(command, exchange.ResponsePath)
+			return printResult(command, map[string]any{"files": []string{exchange.ResponsePath}, "queued": true}, func(output *textOutput) {
+				output.addLine("AS%d is not certified yet: %s knows no repository, so the request is only queued.", exchange.ASN, arguments[0])
+				output.addLine("Wrote %s, which takes effect once a trust anchor starts on that directory and finds no other decision about AS%d.",
+					exchange.ResponsePath, exchange.ASN)
+			})
 		})
 	addASNFlag(command, &exchange.ASN)
 	addOutputFlag(command, &exchange.ResponsePath, "response `FILE` to send to the member")
@@ -251,7 +254,8 @@ func newFederationRevokeCommand() *cobra.Command {
 			status := "committed, and is published once a trust anchor is active; if the TLS root has been replaced, " +
 				"that needs the current " + identity.AuthorityFileName
 			if cause := federation.GetConnectError(); cause != nil {
-				status = fmt.Sprintf("queued until a trust anchor on %s commits it: %v", arguments[0], cause)
+				status = fmt.Sprintf("queued on %s, and spares any enrolment that this directory does not know, so repeat the command: %v",
+					arguments[0], cause)
 			}
 			return fmt.Errorf("the revocation of AS%d is not confirmed after %s: it is %s",
 				asn, min(timeout, time.Since(startedAt).Round(time.Millisecond)), status)

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -40,6 +41,8 @@ func newLabAuditCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&options.AllSignatures, "all-signatures", false, "verify every recorded signature instead of a sample")
+	command.Flags().TimeVar(&options.Since, "since", time.Time{}, []string{time.RFC3339Nano},
+		"judge only what happened from this RFC 3339 `TIME` on")
 	return command
 }
 
@@ -71,6 +74,9 @@ func formatAuditReport(output *textOutput, report *audit.Report) {
 		}
 	}
 	output.addLine("\nRollovers finished: %d", len(report.Rollovers))
+	if !report.Since.IsZero() {
+		output.addLine("Judged since: %s", report.Since.Format(time.RFC3339))
+	}
 	output.addLine("Transitions exempted: %.2f%%", 100*report.ExemptedShare)
 	output.addLine("Signatures verified again: %d of %d recorded, on 1 in %d prefixes",
 		report.Signatures.VerifiedCount, report.Signatures.RecordedCount, report.Signatures.PrefixOneIn)
@@ -80,6 +86,9 @@ func formatAuditReport(output *textOutput, report *audit.Report) {
 	}
 	if report.SkippedTableCount > 0 {
 		output.addLine("Tables not read because a fault is in effect: %d", report.SkippedTableCount)
+	}
+	if report.LongestBacklogSeconds > 0 {
+		output.addLine("UPDATEs were late by up to %.0f s: the lab may have too few cores", report.LongestBacklogSeconds)
 	}
 	if report.ErasedLogSeconds > 0 {
 		output.addLine("Logs erased by power losses: at most %.0f router-seconds", report.ErasedLogSeconds)

@@ -101,6 +101,8 @@ func runFederationEmergency(command *cobra.Command, daemons *fleet.Fleet, reques
 	err = cmp.Or(printResult(command, progress, func(output *textOutput) { addOrderProgress(output, &progress) }), err)
 	if count := len(progress.ListManualMembers()); err == nil && request.DryRun && count > 0 {
 		return fmt.Errorf("%d members would have to act by hand; nothing was changed", count)
+	} else if count := progress.CountUnknownCAs(); err == nil && request.DryRun && count > 0 {
+		return fmt.Errorf("the CAs of %d members may have stopped; repeat the dry run in 30 seconds", count)
 	}
 	return err
 }
@@ -160,8 +162,12 @@ func describeOrderCounts(progress *api.OrderProgress) string {
 			doneCount++
 		}
 	}
-	return fmt.Sprintf("%d of %d keys are revoked, %d of them at the deadline; %d of %d members are done",
+	text := fmt.Sprintf("%d of %d keys are revoked, %d of them at the deadline; %d of %d members are done",
 		progress.KeyCount-progress.RemainingKeyCount, progress.KeyCount, progress.OverdueKeyCount, doneCount, len(progress.Progress))
+	if count := progress.CountUnknownCAs(); count > 0 {
+		text += fmt.Sprintf("; whether the CAs of %d members run is unknown, because a replica does not answer or has just started", count)
+	}
+	return text
 }
 
 func describeManualAction(member api.MemberProgress) string {

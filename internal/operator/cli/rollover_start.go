@@ -196,10 +196,20 @@ func (f *rolloverFollower) runRollover(ctx context.Context, wait bool) (api.Roll
 		f.printLine(rollover, err.Error())
 	case f.request.Emergency && httpapi.GetStatus(err) == http.StatusGatewayTimeout:
 		return f.waitForRevocationRecord(ctx, err)
+	case f.request.Emergency && err != nil && httpapi.GetStatus(err) == 0:
+		return rollover, fmt.Errorf("the emergency may be lost and its key still valid, so repeat the command: %w", err)
 	case err != nil, !wait && rollover.Phase != api.PhasePreempted:
 		return rollover, err
 	}
-	return f.followRollover(ctx, rollover)
+	rollover, err = f.followRollover(ctx, rollover)
+	for err == nil && wait && rollover.SuccessorID != "" {
+		f.printLine(rollover, fmt.Sprintf("key %s is replaced too, because the router and its CA have restarted together since its creation",
+			rollover.NewSKI))
+		successor := &rolloverFollower{request: f.request, daemons: f.daemons, authority: f.authority, reporter: f.reporter}
+		successor.request.ID = rollover.SuccessorID
+		rollover, err = successor.followRollover(ctx, api.Rollover{ID: rollover.SuccessorID, Router: rollover.Router})
+	}
+	return rollover, err
 }
 
 // isRequestUndecided reports whether err means that the request is not durable yet, or that its CA has stopped.
@@ -253,11 +263,11 @@ func (f *rolloverFollower) followRollover(ctx context.Context, rollover api.Roll
 		case clock.Sleep(ctx, rolloverRetryDelay):
 			f.reportNotice(rollover, fmt.Sprintf("retrying: %v", err), "")
 		case rollover.Phase == "":
-			return rollover, fmt.Errorf("interrupted: no CA has confirmed rollover %s, so the request may have no effect", rollover.ID)
+			return rollover, fmt.Errorf("interrupted: no CA has confirmed rollover %s, so the request may have no effect; repeat it", rollover.ID)
 		case rollover.Durable:
 			return rollover, fmt.Errorf("interrupted: rollover %s continues at the CA", rollover.ID)
 		default:
-			return rollover, fmt.Errorf("interrupted: rollover %s continues at the CA, but is not durable yet", rollover.ID)
+			return rollover, fmt.Errorf("interrupted: rollover %s continues at the CA, but is not durable yet; repeat it", rollover.ID)
 		}
 	}
 	return rollover, nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -101,7 +102,10 @@ func (f *Federation) answerRequest(
 	if err != nil {
 		return err
 	}
-	admission := anchor.Admission{ASN: asn, Prefixes: change.Prefixes, AdditionalASNs: change.AdditionalASNs, Lifetime: exchange.Lifetime}
+	admission := anchor.Admission{
+		ID: rand.Text(), ASN: asn, Prefixes: change.Prefixes, AdditionalASNs: change.AdditionalASNs, Lifetime: exchange.Lifetime,
+		IsIssued: f.IsFounding(),
+	}
 	if admission.Key, err = anchor.ParseMemberRequest([]byte(request.RPKI), asn); err == nil {
 		admission.TLSKey, err = identity.ComputeRequestKeyDigest([]byte(request.TLS))
 	}
@@ -143,7 +147,7 @@ func (f *Federation) answerRequest(
 	if err != nil {
 		return err
 	}
-	known, err := f.waitForCommit(ctx, asn) // Without the directory's lock, which a revocation needs.
+	known, err := f.waitForCommit(ctx, asn, admission.ID) // Without the directory's lock, which a revocation needs.
 	if err != nil {
 		return err
 	}

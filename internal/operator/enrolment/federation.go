@@ -87,6 +87,8 @@ type Federation struct {
 	repository *publication.Client
 	// connectError says why the commands use the directory's copy of the state instead of the log.
 	connectError error
+	// isRevocationOutdated means that the last RevokeMember could not read the log, which may have an enrolment that its request spares.
+	isRevocationOutdated bool
 }
 
 // OpenFederation opens a directory that CreateFederation made, and reads the federation's log if the repository answers.

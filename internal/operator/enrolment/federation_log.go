@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca/anchor"
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -67,19 +69,38 @@ func (f *Federation) submitRequests(ctx context.Context) {
 	}
 }
 
-// IsFounding reports whether the directory names no replica, as before a repository exists.
+// IsFounding reports whether the directory names no replica. CertifyMember then only queues its request.
 func (f *Federation) IsFounding() bool {
 	return f.repository == nil && errors.Is(f.connectError, fs.ErrNotExist)
 }
 
+// checkNoReplicaExists fails if the directory has issued a replica's credentials, without which no repository can exist.
+func (f *Federation) checkNoReplicaExists() error {
+	root, err := identity.LoadAuthority(f.directory)
+	if err != nil {
+		return err
+	}
+	isReplica := func(record identity.CertificateRecord) bool { return record.Identity.Role == identity.RoleRepo }
+	if slices.ContainsFunc(root.ListLeafRecords(), isReplica) {
+		return config.InputErrorf("nothing has changed, because the federation has replicas and %s does not name them: "+
+			"add the trust anchor's %s, or start the trust anchor on this directory", f.directory, configBackupName)
+	}
+	return nil
+}
+
+// hasUnreadLog reports whether the last read of the log has failed, unless the repository has answered that there is none yet.
+func (f *Federation) hasUnreadLog() bool {
+	return f.connectError != nil && !errors.Is(f.connectError, anchor.ErrNotSeeded) && !errors.Is(f.connectError, publication.ErrNoLogs)
+}
+
 // waitForRepository fails if the log may have decisions that the directory lacks, and cannot be read.
 func (f *Federation) waitForRepository(ctx context.Context) error {
+	if f.IsFounding() {
+		return f.checkNoReplicaExists()
+	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	for cause := f.connectError; cause != nil && !f.IsFounding(); cause = f.connectError {
-		if errors.Is(cause, anchor.ErrNotSeeded) || errors.Is(cause, publication.ErrNoLogs) {
-			break
-		}
+	for cause := f.connectError; f.hasUnreadLog(); cause = f.connectError {
 		if clock.Sleep(ctx, confirmationPollInterval) {
 			f.connectToLog(ctx)
 		}
@@ -90,23 +111,24 @@ func (f *Federation) waitForRepository(ctx context.Context) error {
 	return nil
 }
 
-// waitForCommit returns the state once it has the requests for member asn. Before the log has started, only an active trust anchor
-// on this directory can commit them.
-func (f *Federation) waitForCommit(ctx context.Context, asn uint32) (anchor.Projection, error) {
+// waitForCommit returns the state once it has the request id for member asn. Before the log has started, only an active trust anchor
+// on this directory can commit it.
+func (f *Federation) waitForCommit(ctx context.Context, asn uint32, id string) (anchor.Projection, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	for {
-		wasConnected := f.connectError == nil
 		f.submitRequests(ctx)
-		isViewOutdated := wasConnected && f.connectError != nil
 		known, err := f.anchor.ProjectState()
-		if err != nil || f.IsFounding() || known.IsCommitted(asn) && !isViewOutdated {
+		if err != nil || f.IsFounding() || known.IsCommitted(asn, id) {
 			return known, err
+		} else if f.connectError == nil {
+			return known, fmt.Errorf("the change has had no effect, because another decision about AS%d preceded it or the ledger refused it; "+
+				"repeat the command", asn)
 		}
 		cause := f.connectError
 		if !clock.Sleep(ctx, confirmationPollInterval) {
-			return known, fmt.Errorf("the change of AS%d is not confirmed after %s, and stays queued until a trust anchor on %s commits it; "+
-				"repeat the command for the response: %w", asn, commitTimeout, f.directory, cmp.Or(cause, ctx.Err()))
+			return known, fmt.Errorf("the change of AS%d is not confirmed after %s, and may still take effect; repeat the command: %w",
+				asn, commitTimeout, cmp.Or(cause, ctx.Err()))
 		}
 		f.connectToLog(ctx)
 	}

@@ -31,6 +31,7 @@ func (f *Federation) RevokeMember(ctx context.Context, asn uint32) error {
 		if err := f.anchor.QueueRevocation(known, asn, listRecordedTLSKeys(root, asn)...); err != nil {
 			return err
 		}
+		f.isRevocationOutdated = f.hasUnreadLog()
 		f.submitRequests(ctx)
 		return root.RevokeMember(asn) // The directory's ca_file is for the nodes that no trust update reaches.
 	})
@@ -65,7 +66,7 @@ func (f *Federation) RevokeInLedger(ctx context.Context, asn uint32, loadOperato
 
 // WaitForRevocation reports whether the repository publishes the result of RevokeMember before ctx ends.
 func (f *Federation) WaitForRevocation(ctx context.Context, asn uint32) bool {
-	for !f.isRevocationPublished(ctx, asn) {
+	for !f.isRevocationCurrent(ctx, asn) || !f.isRevocationPublished(ctx, asn) {
 		if !clock.Sleep(ctx, confirmationPollInterval) {
 			return false
 		}
@@ -78,6 +79,20 @@ func (f *Federation) WaitForRevocation(ctx context.Context, asn uint32) bool {
 		}
 	}
 	return true
+}
+
+// isRevocationCurrent repeats a revocation that has spared an enrolment only because the directory's copy lacked it.
+// It is false until the log has been read, because the repository does not list an enrolment that is not published yet.
+func (f *Federation) isRevocationCurrent(ctx context.Context, asn uint32) bool {
+	if !f.isRevocationOutdated {
+		return true
+	}
+	known, err := f.anchor.ProjectState()
+	if err == nil && known.Members[asn].IsCertified() {
+		return f.RevokeMember(ctx, asn) == nil && !f.isRevocationOutdated
+	}
+	f.isRevocationOutdated = err != nil || f.hasUnreadLog()
+	return !f.isRevocationOutdated
 }
 
 func (f *Federation) isRevocationPublished(ctx context.Context, asn uint32) bool {

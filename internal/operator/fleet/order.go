@@ -17,7 +17,7 @@ import (
 
 const (
 	orderPollInterval = 250 * time.Millisecond
-	// orderStartTimeout is how long the running CAs get to start an order. A replica has then noticed each CA that hangs.
+	// orderStartTimeout is how long the running CAs get to start an order.
 	orderStartTimeout = 4 * time.Second
 	// orderRetryTimeout is how long a request for an order is repeated, which outlasts an election.
 	orderRetryTimeout = 30 * time.Second

@@ -163,7 +163,7 @@ func (s *Server) readPage(request *http.Request) (page revocation.Page, err erro
 	if err := s.limits.waitForQuota(request, len(records)); err != nil {
 		return page, err
 	}
-	page.HasMore, page.Records = page.Next != log.GetEnd(), encodeRecords(nil, records)
+	page.HasMore, page.Records, page.Time = page.Next != log.GetEnd(), encodeRecords(nil, records), s.options.GetTime()
 	return page, nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/revocation"
@@ -53,11 +54,29 @@ type Reader struct {
 	progresses map[string]progress
 	// currentURL is the replica of the last read, or empty if that has failed.
 	currentURL string
+	// repositoryClock is from the last page of a replica with a leader.
+	repositoryClock clock.Remote
 }
 
 // NewReader returns a reader whose first read starts at the beginning of a log.
 func NewReader(client *httpapi.Client, verifier Verifier, holder Holder) *Reader {
 	return &Reader{client: client, verifier: verifier, holder: holder}
+}
+
+// GetRepositoryTime returns zero until a replica with a leader has answered.
+func (r *Reader) GetRepositoryTime() time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.repositoryClock.IsSet() {
+		return time.Time{}
+	}
+	return r.repositoryClock.GetTime(clock.Now(), time.Now())
+}
+
+func (r *Reader) setRepositoryClock(value clock.Remote) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.repositoryClock = value
 }
 
 func (r *Reader) getProgresses() map[string]progress {
@@ -132,8 +151,12 @@ func (r *Reader) readPages(ctx context.Context, baseURL string, wait time.Durati
 	var current progress
 	for isFirst := true; isFirst || page.HasMore; isFirst = false {
 		page = revocation.Page{}
+		requestedAt := clock.Now()
 		if err := r.client.Get(ctx, baseURL+revocation.PathRecords+"?"+query.Encode(), &page); err != nil {
 			return position, err
+		}
+		if page.Position != (model.Position{}) { // A replica that is cut off since its start has only its own clock.
+			r.setRepositoryClock(clock.NewRemote(page.Time, requestedAt, clock.Now()))
 		}
 		records, err := revocation.ParseRecords(page.Records)
 		if err != nil {

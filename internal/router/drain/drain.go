@@ -23,8 +23,9 @@ const maxRememberedProbeRounds = 8
 
 // Parameters of ComputePause.
 const (
-	pausePerProbe = 200 * time.Microsecond
-	maxPause      = 500 * time.Millisecond
+	pausePerProbe        = 200 * time.Microsecond
+	pausePerSquaredProbe = time.Microsecond
+	maxPause             = 2 * time.Second
 )
 
 // maxEmergencyProbeCount bounds the probes that are answered without a pause, because any member can declare emergencies.
@@ -60,6 +61,8 @@ type Router interface {
 	ListSessions() []Session
 	// MayHaveLostSession reports whether the router has restarted, or such a session has ended, within model.Cycle.SessionLinger.
 	MayHaveLostSession() bool
+	// ListSuppliers returns the sources of the usable routes under the probe's key, unless something else also depends on it.
+	ListSuppliers(api.Probe) (suppliers Suppliers, areKnown bool)
 }
 
 // probeRoundState is the progress of one probe round towards an answer of zero.
@@ -71,6 +74,8 @@ type probeRoundState struct {
 	isInputConsumed bool
 	// firstActivity is that at the first answer which was zero or quiescent, or nil.
 	firstActivity *activity
+	// firstChangeCount is remainderState.changeCount at the first remainder, or 0.
+	firstChangeCount uint64
 }
 
 type keyState struct {
@@ -81,6 +86,7 @@ type keyState struct {
 	// areResignsConsumed means that output barriers started in dequeuedRound or later have passed.
 	// It outlasts the probe round, so a peer that fails afterwards delays no answer.
 	areResignsConsumed bool
+	remainder          remainderState
 }
 
 func (k *keyState) findProbeRound(round uint64) *probeRoundState {
@@ -136,6 +142,7 @@ func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, usage Usage)
 		state = &probeRoundState{round: probe.ProbeRound}
 		key.rounds = append(key.rounds[max(len(key.rounds)-maxRememberedProbeRounds, 0):], state)
 	}
+	key.remainder.usage = usage
 	answer = api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, RouteCount: usage.RouteCount}
 	if usage.RouteCount > 0 {
 		state.zeroRound = 0
@@ -219,8 +226,10 @@ func (t *Tracker) trackKeys(probes []api.Probe, now time.Time) {
 
 // ComputePause returns how long a router lets signals of progress coalesce after AnswerProbes. Each call visits
 // every probe, and every probe causes signals, so without a pause the CPU time is quadratic in the probe count.
+// Each call also makes a report for three caches and the leader, whose load grows with the routers times the probes.
 func ComputePause(probeCount int, cycle model.Cycle) time.Duration {
-	return min(time.Duration(probeCount)*pausePerProbe, maxPause, cycle.PollInterval()/10).Truncate(time.Millisecond)
+	pause := time.Duration(probeCount)*pausePerProbe + time.Duration(probeCount*probeCount)*pausePerSquaredProbe
+	return min(pause, maxPause, cycle.PollInterval()/10).Truncate(time.Millisecond)
 }
 
 // SplitProbes separates the probes that are answered during a pause too from the others.

@@ -350,11 +350,14 @@ func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, 
 		added.Hops = slices.Insert(added.Hops, 0, bgpsec.Hop{ASN: s.pipeline.options.ASN, PCount: added.outgoing.PCount, SKI: b.key.SKI})
 		added.outgoing.PCount = 0
 	}
-	for index := 0; (added.isSigned || s.sendsPathKeys) && index < len(added.Hops); index++ {
+	holdsDrains := s.sendsPathKeys && s.session.Encoding.PathKeys // Abbreviated keys do not.
+	for index := 0; (added.isSigned || holdsDrains) && index < len(added.Hops); index++ {
 		s.recordSentKey(model.KeyID{ASN: added.Hops[index].ASN, SKI: added.Hops[index].SKI})
 	}
-	for index := 0; s.sendsPathKeys && index < len(added.PathKeys); index++ {
-		s.recordSentKey(added.PathKeys[index])
+	for index := 0; holdsDrains && index < len(added.PathKeys); index++ {
+		if id := added.PathKeys[index]; !id.IsAbbreviated() {
+			s.recordSentKey(id)
+		}
 	}
 }
 

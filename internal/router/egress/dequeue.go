@@ -60,7 +60,7 @@ func (s *Sender) getRelevantWord(wordIndex int) uint64 {
 }
 
 // queueChanges reports whether the writer has to be woken.
-func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
+func (s *Sender) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk bool) bool {
 	export := s.GetExport()
 	queue := &s.queue
 	selected := queue.selectChangeLane(isBulk)
@@ -80,6 +80,7 @@ func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
 			continue
 		case change.Kind == rib.ChangeAlternative:
 			word.mask &= s.getAlternativeWord(word.index)
+			s.recordExternalChanges(tx, word)
 		case change.Kind == rib.ChangeAlternativeSignatures:
 			word.mask &= s.alternatives.GetWord(word.index)
 		case change.Source == nil || !s.isClient && (change.Source == s.source || !export.PermitsHeader(&policy.Header{Flags: change.Flags})):

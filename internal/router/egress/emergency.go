@@ -50,6 +50,27 @@ func (p *Pipeline) PrioritizeASNs(asns []uint32) {
 	}
 }
 
+// EndIdlePause ends the pause unless an emergency's re-sign has been queued within postponementTimeout. The caller knows that each
+// emergency is past its first probe round, so it may be waiting for a failed router.
+func (p *Pipeline) EndIdlePause() {
+	isIdle := false
+	p.options.Table.Read(func(*rib.ReadTx) {
+		isIdle = p.pauseTimer != nil && time.Since(p.lastEmergencyResignTime) >= postponementTimeout
+	})
+	if isIdle {
+		p.options.Table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+			p.pauseTimer = nil
+			p.notifySenders(tx)
+		})
+	}
+}
+
+func (p *Pipeline) notifySenders(tx *rib.Tx) {
+	for _, sender := range p.senders {
+		tx.Notify(sender.signal)
+	}
+}
+
 // pauseResigns leaves links and processors, which other routers may share, to the emergencies.
 func (p *Pipeline) pauseResigns() {
 	var timer *time.Timer
@@ -58,9 +79,7 @@ func (p *Pipeline) pauseResigns() {
 			if p.pauseTimer == timer {
 				p.pauseTimer = nil
 			}
-			for _, sender := range p.senders {
-				tx.Notify(sender.signal)
-			}
+			p.notifySenders(tx)
 		})
 	})
 	p.pauseTimer = timer
@@ -103,6 +122,9 @@ func (p *Pipeline) queueEmergencies(tx *rib.Tx, changes []rib.BestChange) {
 		affected := filterByPath(&tx.ReadTx, setWord{change.WordIndex, change.Mask}, func(path rib.PathID) bool {
 			return tx.IsSignedByAny(path, p.emergencyASNs)
 		})
+		if affected != 0 {
+			p.lastEmergencyResignTime = tx.Now()
+		}
 		for position := 0; affected != 0 && position < len(p.senders); position++ {
 			p.senders[position].queue.prioritizeWord(setWord{change.WordIndex, affected})
 		}

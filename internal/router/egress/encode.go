@@ -65,7 +65,12 @@ func (b *batch) appendUpdates(group *group, asPath, bgpsecPath []byte, prefixes 
 	if bgpsecPath == nil {
 		attributes.PathKeys = b.encodePathKeys(group)
 	}
-	b.write.messages, fits = bgp.AppendAnnouncements(b.write.messages, b.sender.session.Encoding, attributes, group.outgoing.NextHop, prefixes)
+	encoding := b.sender.session.Encoding
+	b.write.messages, fits = bgp.AppendAnnouncements(b.write.messages, encoding, attributes, group.outgoing.NextHop, prefixes)
+	if !fits && len(attributes.PathKeys) > 0 { // A cache outage must not withdraw the route.
+		attributes.PathKeys = nil
+		b.write.messages, fits = bgp.AppendAnnouncements(b.write.messages, encoding, attributes, group.outgoing.NextHop, prefixes)
+	}
 	return fits
 }
 

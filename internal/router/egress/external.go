@@ -5,6 +5,7 @@ import (
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // externalRoutes tracks the prefixes for which an iBGP peer has, unsigned, the best route that the router may send it
@@ -40,7 +41,9 @@ func (s *Sender) findExternalRoute(
 	isSendable := func(route rib.Route) bool {
 		return route.Source != s.source && s.GetExport().PermitsHeader(new(tx.GetHeader(route.Path)))
 	}
-	if !isExpired && state == model.RouteValid && source.IsInternal() && s.queue.advertised.Contains(index) &&
+	// A downgrade can move a signing router to an unsigned route, or from one unsigned route to the next.
+	isProtected := state == model.RouteValid || state == model.RouteUnsigned && s.pipeline.options.UsesBGPsec
+	if !isExpired && isProtected && source.IsInternal() && s.queue.advertised.Contains(index) &&
 		!isSendable(rib.Route{Source: source, Path: path}) {
 		if route := tx.GetBestMatching(index, isSendable); route.State.IsUsable() {
 			if !external.old.Contains(index) {
@@ -52,6 +55,19 @@ func (s *Sender) findExternalRoute(
 	}
 	external.removePrefix(index)
 	return 0
+}
+
+// recordExternalChanges takes prefixes whose unselected routes have changed, and records those that the peer has as best external routes.
+func (s *Sender) recordExternalChanges(tx *rib.Tx, word setWord) {
+	record, mask := s.pipeline.options.RecordEvent, word.mask&s.external.getWord(word.index)
+	if record == nil || mask == 0 {
+		return
+	}
+	event := transition.Event{Peer: s.source.Name(), QueuedAt: tx.Now()}
+	for ; mask != 0; mask &= mask - 1 {
+		event.Prefixes = append(event.Prefixes, tx.GetPrefix(rib.GetFirstIndex(word.index, mask)).Netip())
+	}
+	record(tx, transition.KindExternalUpdate, event)
 }
 
 func (s *Sender) scheduleAging() {

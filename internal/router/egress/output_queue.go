@@ -9,6 +9,8 @@ const (
 	// laneUrgent holds ordinary changes, and laneBulk table transfers and changes to many routes.
 	laneUrgent lane = iota
 	laneBulk
+	// laneKeyCommunities holds the routes that changed only in key communities. No withdrawal must wait for a whole table of them.
+	laneKeyCommunities
 	// laneResigns holds the routes that changed only in signatures.
 	laneResigns
 	// laneEmergency holds the re-signs that are sent first, and laneRetiredKey those that an earlier
@@ -21,7 +23,7 @@ const (
 const (
 	// maxUrgentCount is the length of laneUrgent from which further changes are queued as bulk.
 	maxUrgentCount = 4096
-	// resignShare gives re-signs one in this many bulk batches while real changes are queued.
+	// resignShare gives re-signs, and key communities too, one in this many bulk batches while other changes are queued.
 	resignShare = 4
 )
 
@@ -72,6 +74,8 @@ type outputQueue struct {
 	defaultReplacements rib.Set
 	// awaitedChanges holds the queued prefixes for which the current pass of a changeBarrier waits.
 	awaitedChanges rib.Set
+	// measuredChanges holds those for which the measurement of the backlog waits.
+	measuredChanges rib.Set
 	// blocked holds the unwritten prefixes that findNext has taken out of a lane.
 	blocked        []setWord
 	bulkBatchCount int
@@ -81,7 +85,7 @@ func (q *outputQueue) countLane(selected lane) int { return q.lanes[selected].Le
 
 // countBulk returns at least the number of queued prefixes that are not urgent.
 func (q *outputQueue) countBulk() int {
-	return q.countLane(laneBulk) + q.countLane(laneResigns) + q.postponed.Len()
+	return q.countLane(laneBulk) + q.countLane(laneKeyCommunities) + q.countLane(laneResigns) + q.postponed.Len()
 }
 
 // selectChangeLane returns the lane for the next changes.
@@ -126,6 +130,15 @@ func (q *outputQueue) markAwaitedChanges() {
 	q.awaitedChanges.AddIntersection(&q.lanes[laneBulk], q.advertised)
 }
 
+// markMeasuredChanges is markFirstTable for measuredChanges.
+func (q *outputQueue) markMeasuredChanges(includesResigns bool) {
+	q.measuredChanges.AddSet(&q.lanes[laneUrgent])
+	q.measuredChanges.AddSet(&q.lanes[laneBulk])
+	if includesResigns {
+		q.measuredChanges.AddSet(&q.lanes[laneResigns])
+	}
+}
+
 // addReceivedResigns queues the advertised prefixes of word, whose selected routes have new signatures.
 func (q *outputQueue) addReceivedResigns(word setWord) {
 	mask := word.mask & q.advertised.GetWord(word.index)
@@ -165,7 +178,9 @@ func (q *outputQueue) addRequested(word setWord) {
 // findUnchangedAtPeer returns the prefixes of word whose selected route the peer has, perhaps with older signatures.
 func (q *outputQueue) findUnchangedAtPeer(word setWord) uint64 {
 	mask := word.mask & q.advertised.GetWord(word.index)
-	for _, set := range [...]*rib.Set{q.unwritten, &q.lanes[laneUrgent], &q.lanes[laneBulk], &q.uncompared, &q.otherFormat} {
+	for _, set := range [...]*rib.Set{
+		q.unwritten, &q.lanes[laneUrgent], &q.lanes[laneBulk], &q.lanes[laneKeyCommunities], &q.uncompared, &q.otherFormat,
+	} {
 		mask &^= set.GetWord(word.index)
 	}
 	return mask
@@ -237,13 +252,16 @@ func (q *outputQueue) selectResignLane(order resignOrder) lane {
 
 // countSendable is countBulk without the re-signs that are postponed or paused.
 func (q *outputQueue) countSendable(order resignOrder) int {
-	return q.countLane(laneBulk) + q.countLane(q.selectResignLane(order))
+	return q.countLane(laneBulk) + q.countLane(laneKeyCommunities) + q.countLane(q.selectResignLane(order))
 }
 
 // selectBulkLane returns the lane of the next batch that is not urgent.
 func (q *outputQueue) selectBulkLane(order resignOrder) lane {
 	q.bulkBatchCount++
 	resigns := q.selectResignLane(order)
+	if q.countLane(laneKeyCommunities) > 0 && (q.countLane(laneBulk)+q.countLane(resigns) == 0 || q.bulkBatchCount%resignShare == 1) {
+		return laneKeyCommunities
+	}
 	if q.countLane(laneBulk) == 0 || q.countLane(resigns) > 0 && q.bulkBatchCount%resignShare == 0 {
 		return resigns
 	}
@@ -287,8 +305,10 @@ func (q *outputQueue) dequeue(word setWord, relevant uint64) dequeuedWord {
 	q.firstTable.RemoveWord(index, mask)
 	q.defaultReplacements.RemoveWord(index, mask)
 	q.awaitedChanges.RemoveWord(index, mask)
+	q.measuredChanges.RemoveWord(index, mask)
 	q.unwritten.AddWord(index, mask&relevant)
-	changed := q.lanes[laneUrgent].RemoveWord(index, mask) | q.lanes[laneBulk].RemoveWord(index, mask)
+	changed := q.lanes[laneUrgent].RemoveWord(index, mask) | q.lanes[laneBulk].RemoveWord(index, mask) |
+		q.lanes[laneKeyCommunities].RemoveWord(index, mask)
 	resigned := q.resigned.RemoveWord(index, mask)
 	resignedRepeatedly := q.resignedRepeatedly.RemoveWord(index, mask)
 	return dequeuedWord{

@@ -248,3 +248,21 @@ func TestBulkLaneOrder(t *testing.T) {
 	}
 	require.Equal(t, map[lane]int{laneBulk: 2 * (resignShare - 1), laneEmergency: 2}, counts)
 }
+
+func TestKeyCommunitiesShareTheBatchesWithOtherBulkChanges(t *testing.T) {
+	queue := outputQueue{advertised: &rib.Set{}, unwritten: &rib.Set{}, held: &rib.Set{}}
+	queue.lanes[laneKeyCommunities].AddBelow(10)
+	countBatches := func() map[lane]int {
+		counts := map[lane]int{}
+		for range resignShare {
+			counts[queue.selectBulkLane(resignOrder{})]++
+		}
+		return counts
+	}
+	require.Equal(t, map[lane]int{laneKeyCommunities: resignShare}, countBatches())
+	require.Equal(t, 10, queue.countSendable(resignOrder{isPaused: true}))
+	queue.addChanges(laneBulk, getIndexWord(9))
+	require.Equal(t, map[lane]int{laneKeyCommunities: 1, laneBulk: resignShare - 1}, countBatches())
+	require.EqualValues(t, 1<<10-1, queue.dequeue(setWord{0, 1<<10 - 1}, math.MaxUint64).changed)
+	require.Zero(t, queue.countBulk())
+}

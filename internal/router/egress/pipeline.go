@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 	"pathseal.example/pathseal/internal/router/view"
 )
 
@@ -34,6 +35,8 @@ type SigningKey struct {
 type Options struct {
 	Table *rib.Table
 	ASN   uint32
+	// UsesBGPsec is false for a legacy router.
+	UsesBGPsec bool
 	// ExternalRouteTime is the least time for which a best external route stands in for a withdrawal over iBGP.
 	// For a peer that answers queries it is their interval, and ReplacementTimeout the least time if no answer comes.
 	ExternalRouteTime, ReplacementTimeout time.Duration
@@ -42,6 +45,8 @@ type Options struct {
 	// EndOfRIBSent is signalled when a sender has sent its first table, and KeyDrained when it has
 	// replaced its last advertisement under an earlier signing key.
 	EndOfRIBSent, KeyDrained chan<- struct{}
+	// RecordEvent is nil without a transition log.
+	RecordEvent func(*rib.Tx, transition.Kind, transition.Event)
 }
 
 // Pipeline holds the senders of a router.
@@ -78,7 +83,9 @@ type Pipeline struct {
 	// pauseTimer is set while only the re-signs of emergencies are sent.
 	pauseTimer        *time.Timer
 	resignsReleasedAt time.Time
-	postponement      postponement
+	// lastEmergencyResignTime is when a re-sign through one of emergencyASNs was last queued.
+	lastEmergencyResignTime time.Time
+	postponement            postponement
 }
 
 // NewPipeline returns a pipeline without senders.
@@ -129,7 +136,10 @@ func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk boo
 	}
 	direct := directSends.Get()
 	for _, sender := range p.senders {
-		needsWriter := sender.isStarted && sender.queueChanges(changes, isBulk)
+		if changeCount > 0 || sender.external.getCount() > 0 {
+			sender.backlog.noteChange(tx.Now)
+		}
+		needsWriter := sender.isStarted && sender.queueChanges(tx, changes, isBulk)
 		if needsWriter && !isBulk {
 			needsWriter = !sender.dequeueDirect(tx, direct)
 		}
@@ -173,6 +183,10 @@ func (p *Pipeline) SetSigningKey(tx *rib.Tx, key *SigningKey) {
 			continue
 		}
 		sender.queue.resignAdvertised(laneResigns)
+		if key == nil || previous == nil {
+			sender.backlog.hasSigningChange = true
+			sender.backlog.noteChange(tx.Now)
+		}
 		if previous != nil && sender.sentKeys.containsKey(p.getKeyID(previous)) {
 			sender.queue.resignAdvertised(laneRetiredKey)
 			sender.retiredSKIs = append(sender.retiredSKIs, previous.SKI)
@@ -190,12 +204,17 @@ func (p *Pipeline) getKeyID(key *SigningKey) model.KeyID {
 func (p *Pipeline) CountQueuedUnder(_ *rib.ReadTx, ski model.SKI) (count int) {
 	for _, sender := range p.senders {
 		sender.mutex.Lock()
-		if slices.Contains(sender.retiredSKIs, ski) {
-			count += sender.queue.countLane(laneRetiredKey)
-		}
+		count += sender.countQueuedUnder(ski)
 		sender.mutex.Unlock()
 	}
 	return count
+}
+
+func (s *Sender) countQueuedUnder(ski model.SKI) int {
+	if !slices.Contains(s.retiredSKIs, ski) {
+		return 0
+	}
+	return s.queue.countLane(laneRetiredKey)
 }
 
 // findPrefixes returns the prefixes whose selected route matches or, on a route server, any usable one.

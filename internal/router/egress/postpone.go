@@ -23,6 +23,14 @@ type postponement struct {
 	// keys is nil while nothing is postponed. knownKeys are all retiring keys.
 	keys, knownKeys          rib.KeySet
 	lastResignTime, deadline time.Time
+	// progress has an entry for each of keys.
+	progress map[model.KeyID]keyProgress
+}
+
+// keyProgress is the number of usable routes under a key, and since when it has been that.
+type keyProgress struct {
+	routeCount int32
+	since      time.Time
 }
 
 // SetRetiringKeys names the keys whose rollovers are draining.
@@ -40,12 +48,12 @@ func (p *Pipeline) SetRetiringKeys(ids []model.KeyID) {
 				continue
 			}
 			if state.keys == nil {
-				state.keys = rib.KeySet{}
+				state.keys, state.progress = rib.KeySet{}, map[model.KeyID]keyProgress{}
 				state.lastResignTime = tx.Now()
 				state.deadline = tx.Now().Add(p.options.MaxResignDelay)
 				time.AfterFunc(min(postponementTimeout, p.options.MaxResignDelay), p.reviewPostponement)
 			}
-			state.keys[id] = true
+			state.keys[id], state.progress[id] = true, keyProgress{tx.GetKeyUsage(id).UsableCount, tx.Now()}
 		}
 		state.knownKeys = keys
 	})
@@ -58,13 +66,31 @@ func (p *Pipeline) reviewPostponement() {
 		timeout := postponementTimeout + time.Duration(len(state.knownKeys))*timeoutPerKey
 		if delay := min(state.lastResignTime.Add(timeout).Sub(tx.Now()), state.deadline.Sub(tx.Now())); delay > 0 {
 			time.AfterFunc(min(delay, postponementTimeout), p.reviewPostponement)
-			return
+			if !state.removeStalledKeys(tx, timeout) {
+				return
+			}
+		} else {
+			state.keys, state.progress = nil, nil
 		}
-		state.keys = nil
 		for _, sender := range p.senders {
 			sender.releasePostponed(tx)
 		}
 	})
+}
+
+// removeStalledKeys stops waiting for the re-signs under a key that a failed router holds back, while others keep arriving.
+// It reports whether routes depend on a removed key.
+func (p *postponement) removeStalledKeys(tx *rib.Tx, timeout time.Duration) (hasDependents bool) {
+	for id := range p.keys {
+		if routeCount := tx.GetKeyUsage(id).UsableCount; routeCount != p.progress[id].routeCount {
+			p.progress[id] = keyProgress{routeCount, tx.Now()}
+		} else if tx.Now().Sub(p.progress[id].since) >= timeout {
+			delete(p.keys, id)
+			delete(p.progress, id)
+			hasDependents = hasDependents || routeCount > 0
+		}
+	}
+	return hasDependents
 }
 
 func (s *Sender) releasePostponed(tx *rib.Tx) {

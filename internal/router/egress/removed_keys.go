@@ -30,17 +30,19 @@ func (s *Sender) getSigningKey() *SigningKey {
 // SetViewOutdated tells the sender whether the router may have missed a revocation. If so, the routes that it sends unsigned
 // name their keys, for the peer to check. It returns once the routes that this changes are queued.
 func (s *Sender) SetViewOutdated(isOutdated bool) {
-	isChanged := false
+	hasRoutes, queued := false, &s.queue.lanes[laneKeyCommunities]
+	if s.session.Encoding.PathKeys {
+		queued = &s.queue.lanes[laneBulk] // Drains wait for these keys.
+	}
 	s.changeQueues(func(*rib.ReadTx) {
-		isChanged = s.session.Encoding.PathKeys && s.sendsPathKeys != isOutdated
-		if isChanged {
+		if s.sendsPathKeys != isOutdated {
 			s.sendsPathKeys = isOutdated
 			// The table does not show these: a route may have lost its keys in a re-sign that is still queued.
-			s.queue.addAdvertisedChanges(&s.sentPathKeys)
-			s.sentPathKeys = rib.Set{}
+			queued.AddIntersection(&s.sentPathKeys, s.queue.advertised)
+			s.sentPathKeys, hasRoutes = rib.Set{}, s.queue.advertised.Len() > 0
 		}
 	})
-	if !isChanged || !isOutdated {
+	if !hasRoutes || !isOutdated {
 		return
 	}
 	var unsigned rib.Set
@@ -53,7 +55,7 @@ func (s *Sender) SetViewOutdated(isOutdated bool) {
 	})
 	s.changeQueues(func(*rib.ReadTx) {
 		unsigned.AddIntersection(withKeys, &s.sentUnsigned)
-		s.queue.addAdvertisedChanges(&unsigned)
+		queued.AddIntersection(&unsigned, s.queue.advertised)
 	})
 }
 

@@ -1,12 +1,14 @@
 package egress
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // This file ends a best external route when the iBGP peer confirms that it has the selected route. No timer could know that,
@@ -79,12 +81,12 @@ func (s *Sender) AnswerQuery(query bgp.ReplacementQuery) {
 }
 
 // hasReplacement reports whether the originator's route to a prefix has arrived and is not pending, or whether the router selects
-// another peer's signed route or its own. An unsigned route of a third router may be a best external route too.
+// another peer's signed route, an eBGP route or its own. An unsigned iBGP route of a third router may be a best external route too.
 func (s *Sender) hasReplacement(tx *rib.ReadTx, index rib.Index, originatorID uint32) bool {
 	for route := range tx.Routes(index) {
 		switch {
 		case route.Source == s.source || route.State == model.RoutePending:
-		case route.IsBest && route.State != model.RouteUnsigned:
+		case route.IsBest && (route.State != model.RouteUnsigned || !route.Source.IsInternal()):
 			return true
 		case route.Source.IsInternal() && tx.GetOriginatorID(route) == originatorID:
 			return true
@@ -95,12 +97,19 @@ func (s *Sender) hasReplacement(tx *rib.ReadTx, index rib.Index, originatorID ui
 
 // WithdrawReplacedRoutes takes the peer's answer to a query.
 func (s *Sender) WithdrawReplacedRoutes(prefixes []bgp.Prefix) {
+	var withdrawn []netip.Prefix
+	var queuedAt time.Time
 	s.changeQueues(func(tx *rib.ReadTx) {
+		queuedAt = time.Now()
 		for _, prefix := range prefixes {
 			if index, found := tx.FindPrefix(prefix, 0); found && s.external.removePrefix(index) {
+				withdrawn = append(withdrawn, prefix.Netip())
 				s.external.expired.Add(index)
 				s.queue.addChanges(laneBulk, getIndexWord(index))
 			}
 		}
 	})
+	if len(withdrawn) > 0 {
+		s.recordEvent(transition.KindExternalUpdate, transition.Event{QueuedAt: queuedAt, Prefixes: withdrawn})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
@@ -49,6 +50,7 @@ type Sender struct {
 	external   externalRoutes
 	defaults   defaultRoutes
 	barrier    changeBarrier
+	backlog    backlogState
 	// awaitedSets are the sets of queue for which a drain gate waits.
 	awaitedSets                                 []*rib.Set
 	isStarted, isTableComplete, hasSentEndOfRIB bool
@@ -138,7 +140,10 @@ func (s *Sender) accessState(use func(*rib.ReadTx)) {
 
 // changeQueues is access that then wakes the writer.
 func (s *Sender) changeQueues(change func(*rib.ReadTx)) {
-	s.accessState(change)
+	s.accessState(func(tx *rib.ReadTx) {
+		s.backlog.noteChange(time.Now)
+		change(tx)
+	})
 	notify.Send(s.signal)
 }
 

@@ -29,6 +29,10 @@ const (
 func (s *Sender) Run(tableComplete <-chan struct{}) {
 	s.accessState(func(tx *rib.ReadTx) {
 		s.isStarted = true
+		if s.pipeline.options.RecordEvent != nil {
+			s.backlog.queued = make(chan struct{}, 1)
+			s.backlog.noteChange(time.Now)
+		}
 		s.logReader.sequence = s.pipeline.log.sequence
 		s.queue.addTable(tx.GetIndexLimit())
 		if s.session.Remote.Restarting {
@@ -38,10 +42,13 @@ func (s *Sender) Run(tableComplete <-chan struct{}) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer s.waitForDirectSends()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
 	if s.SendsBGPsec() || s.session.Encoding.PathKeys {
-		ctx, cancel := context.WithCancel(context.Background())
-		defer cancel()
 		workers.Go(func() { s.confirmOutput(ctx) })
+	}
+	if s.pipeline.options.RecordEvent != nil {
+		workers.Go(func() { s.measureBacklog(ctx) })
 	}
 	var written *pendingWrite
 	for isOpen := true; isOpen; {

@@ -13,6 +13,14 @@ import (
 	"pathseal.example/pathseal/internal/model"
 )
 
+const (
+	// minResponsiveCacheTimeout is the least wait for a cache that answers. Unlike model.Cycle.CutOffTimeout it does not shrink
+	// with the cycle, because a repository read does not. It leaves a quarter of a second of the audit's processing time for the restart.
+	minResponsiveCacheTimeout = 750 * time.Millisecond
+	// checksPerTimeout is how often the paths to the caches are observed within model.Cycle.CutOffTimeout.
+	checksPerTimeout = 8
+)
+
 // Observation is the input of Peer.Advance.
 type Observation struct {
 	// Now is a value of clock.Now.
@@ -21,6 +29,12 @@ type Observation struct {
 	IsStale bool
 	// ReadAt is when the view was read from the repository, on clock.Now.
 	ReadAt time.Duration
+	// Position is that of the view.
+	Position model.Position
+	// HasResponsiveCache means that a cache answers, directly or through the relay.
+	HasResponsiveCache bool
+	// IsLevelWithPeer means that the peer announces its position, and that none is after Position. It then has no key that the router lacks.
+	IsLevelWithPeer bool
 	// IsPathsealPeer means that the peer withdraws the routes under revoked keys, also where it sends them unsigned.
 	IsPathsealPeer bool
 	// HasUnknownKey means that the peer has a pending route under a key that the router lacks.
@@ -50,6 +64,9 @@ type Peer struct {
 	unknownSince time.Duration
 	// permittedSince, unless 0, is the start of the wait for a view.
 	permittedSince time.Duration
+	// behindSince, unless 0, is since when the view has stayed at position while a peer may be ahead.
+	behindSince time.Duration
+	position    model.Position
 	// nextStartAt limits the rate of session restarts, and nextExpiryAt that of Decision.ExpiresPredecessors.
 	nextStartAt, nextExpiryAt time.Duration
 }
@@ -72,7 +89,7 @@ func (p *Peer) Advance(observed Observation) Decision {
 		p.isDeclining, p.unknownSince = false, 0
 	}
 	if !isPermitted || !observed.HasUnknownKey || p.isDeclining {
-		p.permittedSince = 0
+		p.permittedSince, p.behindSince = 0, 0
 	} else if delay := p.computeStartDelay(observed); delay > 0 {
 		decision.Delay = min(decision.Delay, delay)
 	} else {
@@ -93,9 +110,17 @@ func (p *Peer) Advance(observed Observation) Decision {
 // computeStartDelay begins or continues the wait for a view, and returns what is left of it.
 func (p *Peer) computeStartDelay(observed Observation) time.Duration {
 	p.permittedSince = cmp.Or(p.permittedSince, observed.Now)
-	timeout := p.cycle.CutOffTimeout()
-	if observed.IsStale {
-		timeout = p.cycle.RefreshTimeout() // A router that has just resumed or found a relay is about to get a view.
+	if p.behindSince == 0 || observed.IsLevelWithPeer || observed.Position != p.position {
+		p.behindSince, p.position = observed.Now, observed.Position
 	}
-	return max(p.permittedSince+timeout, p.nextStartAt) - observed.Now
+	timeout := p.cycle.CutOffTimeout()
+	startAt := p.permittedSince + timeout
+	if observed.IsStale {
+		startAt = p.permittedSince + p.cycle.RefreshTimeout() // A router that has just resumed or found a relay is about to get a view.
+	} else if observed.HasResponsiveCache {
+		// The cache is slow or cut off from the repository. Only a lasting lag behind a peer shows that waiting can cost routes.
+		remaining := max(p.behindSince+max(timeout, minResponsiveCacheTimeout), p.nextStartAt) - observed.Now
+		return min(remaining, timeout/checksPerTimeout)
+	}
+	return max(startAt, p.nextStartAt) - observed.Now
 }

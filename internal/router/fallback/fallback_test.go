@@ -67,6 +67,34 @@ func TestFreshRouterFallsBackOnlyWithAPathsealPeerAndUntilItGetsAView(t *testing
 	}
 }
 
+func TestResponsiveCacheDefersTheFallbackUntilTheViewStaysBehindAPeer(t *testing.T) {
+	timeouts := map[model.Cycle]time.Duration{testCycle: testCycle.CutOffTimeout(), model.Cycle(time.Second): minResponsiveCacheTimeout}
+	for cycle, timeout := range timeouts {
+		f := newFixture()
+		f.peer = NewPeer(cycle)
+		f.IsStale, f.IsPathsealPeer, f.HasResponsiveCache, f.IsLevelWithPeer = false, true, true, true
+		f.advanceTime(0)
+		assert.False(t, f.advanceTime(10*timeout).DeclinesBGPsec, "the peer has no other keys")
+		f.IsLevelWithPeer = false
+		assert.False(t, f.advanceTime(timeout-1).DeclinesBGPsec)
+		f.Position.Serial++
+		assert.False(t, f.advanceTime(1).DeclinesBGPsec, "the cache reaches the repository")
+		assert.False(t, f.advanceTime(timeout-1).DeclinesBGPsec)
+		assert.True(t, f.advanceTime(1).DeclinesBGPsec)
+		f.IsLevelWithPeer = true
+		assert.True(t, f.advanceTime(1).DeclinesBGPsec, "only a new view ends the fallback")
+	}
+}
+
+func TestFallbackStartsWhenTheLastCacheStopsResponding(t *testing.T) {
+	f := newFixture()
+	f.IsStale, f.IsPathsealPeer, f.HasResponsiveCache, f.IsLevelWithPeer = false, true, true, true
+	f.advanceTime(0)
+	assert.Less(t, f.advanceTime(testCycle.CutOffTimeout()).Delay, testCycle.CutOffTimeout())
+	f.HasResponsiveCache = false
+	assert.True(t, f.advanceTime(0).DeclinesBGPsec)
+}
+
 func TestPredecessorsExpireAfterTwoCyclesOnlyWithoutAFallback(t *testing.T) {
 	for _, test := range []struct{ isStale, canRestart, expires bool }{{true, true, false}, {true, false, true}, {false, true, true}} {
 		f := newFixture()
@@ -104,4 +132,20 @@ func TestStalledPeerIsRefreshedAtDoublingIntervalsUntilItProgresses(t *testing.T
 	assert.Equal(t, []int{15, 25, 45, 85, 110}, refreshMinutes)
 	detector.Advance(nil, 2*time.Hour)
 	assert.False(t, detector.IsStalled(first))
+}
+
+func TestOneRouteRefreshServesAllStalledKeysOfAPeer(t *testing.T) {
+	detector := NewStallDetector(10 * time.Minute)
+	counts := map[model.KeyID]int{}
+	var refreshMinutes []int
+	for minute := range 60 {
+		if minute < 10 {
+			counts[model.KeyID{ASN: uint32(minute)}] = 100
+		}
+		if detector.Advance(counts, time.Duration(minute)*time.Minute) {
+			refreshMinutes = append(refreshMinutes, minute)
+		}
+	}
+	assert.Equal(t, []int{10, 20, 40}, refreshMinutes)
+	assert.True(t, detector.IsStalled(model.KeyID{ASN: 9}))
 }

@@ -51,7 +51,7 @@ func (s MissingKeys) ApplyMessage(body []byte) error {
 		return fmt.Errorf("list of missing keys has %d bytes, expected at most %d records of %d bytes", len(body), maxRecordCount, recordLength)
 	}
 	for record := range slices.Chunk(body, recordLength) {
-		id := model.KeyID{ASN: binary.BigEndian.Uint32(record[1:]), SKI: model.SKI(record[5:])}
+		id := parseRecordKey(record)
 		_, isKnown := s[id]
 		switch {
 		case record[0] == actionRemove:
@@ -65,6 +65,20 @@ func (s MissingKeys) ApplyMessage(body []byte) error {
 		}
 	}
 	return nil
+}
+
+func parseRecordKey(record []byte) model.KeyID {
+	return model.KeyID{ASN: binary.BigEndian.Uint32(record[1:]), SKI: model.SKI(record[5:])}
+}
+
+// ListAddedKeys returns the keys that body adds. ApplyMessage must have accepted it.
+func ListAddedKeys(body []byte) (ids []model.KeyID) {
+	for record := range slices.Chunk(body, recordLength) {
+		if record[0] == actionAdd {
+			ids = append(ids, parseRecordKey(record))
+		}
+	}
+	return ids
 }
 
 // ListKeys returns the keys in sorted order.

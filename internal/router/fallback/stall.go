@@ -11,6 +11,8 @@ import (
 type StallDetector struct {
 	timeout time.Duration
 	keys    map[model.KeyID]*drainingKey
+	// refreshedAt is the time of the latest ROUTE-REFRESH.
+	refreshedAt time.Duration
 }
 
 type drainingKey struct {
@@ -18,6 +20,8 @@ type drainingKey struct {
 	progressAt  time.Duration
 	// refreshDelay is how long after progressAt the next ROUTE-REFRESH is due.
 	refreshDelay time.Duration
+	// waitingSince is progressAt, or when a ROUTE-REFRESH was last due. A later one for another key serves this key too.
+	waitingSince time.Duration
 }
 
 // NewStallDetector returns a detector for which a peer is stalled after timeout without progress.
@@ -38,13 +42,16 @@ func (d *StallDetector) Advance(routeCounts map[model.KeyID]int, now time.Durati
 		key := d.keys[id]
 		switch {
 		case key == nil:
-			d.keys[id] = &drainingKey{count, now, d.timeout}
+			d.keys[id] = &drainingKey{count, now, d.timeout, now}
 		case count < key.lowestCount || hasProgressed && !d.IsStalled(id):
-			*key = drainingKey{min(count, key.lowestCount), now, d.timeout}
+			*key = drainingKey{min(count, key.lowestCount), now, d.timeout, now}
 		case now-key.progressAt >= key.refreshDelay:
-			needsRefresh = true
-			key.refreshDelay = 2 * (now - key.progressAt)
+			needsRefresh = needsRefresh || d.refreshedAt <= key.waitingSince
+			key.refreshDelay, key.waitingSince = 2*(now-key.progressAt), now
 		}
+	}
+	if needsRefresh {
+		d.refreshedAt = now
 	}
 	return needsRefresh
 }

@@ -173,3 +173,12 @@ func TestImportRuleDoesNotRemoveTheCustomerCommunity(t *testing.T) {
 	accepted := session.acceptRoute(t, newTestRoute([]uint32{remoteASN}, "64500:2:2"))
 	assert.Equal(t, []string{"64500:1:1"}, bgp.GetCommunities(accepted.Transitive))
 }
+
+func TestConfigurationCannotNameAKeyCommunity(t *testing.T) {
+	_, err := ParseCommunity("4288205000:1:2")
+	assert.ErrorContains(t, err, "reserved for key communities")
+	_, err = parseCommunityPattern("4288205000:*:*")
+	assert.ErrorContains(t, err, "reserved for key communities")
+	_, err = parseCommunityPattern("4200000000-4294967294:*:*")
+	assert.NoError(t, err)
+}

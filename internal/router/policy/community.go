@@ -143,6 +143,9 @@ func parseCommunityPattern(text string) (communityPattern, error) {
 		}
 		pattern = append(pattern, values)
 	}
+	if pattern[0].first == bgp.KeyCommunityAdministrator && pattern[0].last == pattern[0].first {
+		return nil, fmt.Errorf("community %.80q: its first field is reserved for key communities, which no policy sees", text)
+	}
 	return pattern, nil
 }
 

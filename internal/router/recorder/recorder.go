@@ -81,6 +81,13 @@ func (r *Recorder) RecordEvent(tx *rib.Tx, kind transition.Kind, event transitio
 	}
 }
 
+// RecordAuditedEvent is RecordEvent for a record that matters only once all prefixes are recorded.
+func (r *Recorder) RecordAuditedEvent(tx *rib.Tx, kind transition.Kind, event transition.Event) {
+	if r.recordsAll {
+		r.RecordEvent(tx, kind, event)
+	}
+}
+
 // RecordDiscard records a malformed UPDATE that has no earlier route to withdraw.
 func (r *Recorder) RecordDiscard(tx *rib.Tx, prefix bgp.Prefix, peer string) {
 	if r.encoder != nil && (r.recordsAll || r.isSampled(prefix)) {

@@ -173,7 +173,7 @@ func (s *Signer) correctActivationTime(now time.Time) {
 }
 
 // detectLostPublication reports whether current may have the network's keys only from before `repo recover`.
-// A cache that has restarted since then lacks them, and its routers would reject the signatures.
+// A cache that has lost its disk since then lacks them, and its routers would reject the signatures.
 func (s *Signer) detectLostPublication(current *view.View) bool {
 	if current == nil {
 		return false

@@ -47,9 +47,17 @@ const (
 	kindMembers // holds the set slot and the bitmaps of the KindRoute record that follows
 	kindRetired // says which states of the KindRoute or KindBest record that follows are model.RouteRetired, not model.RouteValid
 	kindProofs  // holds the proofs of the KindRoute record that follows
+	// KindBacklog: Event.Peer, QueuedAt, Pending. Peer has only now, or if Pending not yet, acknowledged the changes from QueuedAt.
+	// It had acknowledged all earlier ones by the previous such record, or within seconds.
+	KindBacklog
+	// KindExternalUpdate: Event.Peer, QueuedAt, Prefixes. The router has queued further UPDATEs of the best external routes that Peer has,
+	// because those have changed or Peer has confirmed their replacements.
+	KindExternalUpdate
 )
 
-func (k Kind) hasEvent() bool { return k >= KindStart && k <= KindEnd || k == KindFallback }
+func (k Kind) hasEvent() bool {
+	return k >= KindStart && k <= KindEnd || k == KindFallback || k == KindBacklog || k == KindExternalUpdate
+}
 
 // Cause is the input that led to a transition.
 type Cause uint8
@@ -136,12 +144,15 @@ type Event struct {
 	Established bool           `json:"established,omitempty"`
 	Relay       bool           `json:"relay,omitempty"`
 	// KeepsRetired means that routes under a retired key stay signed. Relay implies it.
-	KeepsRetired bool        `json:"keeps_retired,omitempty"`
-	Retained     bool        `json:"retained,omitempty"`
-	Reason       string      `json:"reason,omitempty"`
-	Key          model.KeyID `json:"key,omitzero"`
-	InUse        bool        `json:"in_use,omitempty"`
-	Count        int         `json:"count,omitempty"`
+	KeepsRetired bool           `json:"keeps_retired,omitempty"`
+	Retained     bool           `json:"retained,omitempty"`
+	Reason       string         `json:"reason,omitempty"`
+	Key          model.KeyID    `json:"key,omitzero"`
+	InUse        bool           `json:"in_use,omitempty"`
+	Count        int            `json:"count,omitempty"`
+	QueuedAt     time.Time      `json:"queued_at,omitzero"`
+	Pending      bool           `json:"pending,omitempty"`
+	Prefixes     []netip.Prefix `json:"prefixes,omitempty"`
 }
 
 // Record is one entry of a stream.

@@ -35,6 +35,8 @@ type Options struct {
 	// Relay, if set, requires OnRelayStatus, which follows each change of Client.GetRelayStatus.
 	Relay         Relay
 	OnRelayStatus func()
+	// Tunnel, if set, is used while every cache is a standard one.
+	Tunnel Tunnel
 }
 
 // Client maintains a router's view. It is safe for concurrent use.
@@ -51,6 +53,7 @@ type Client struct {
 	identitiesChanged chan struct{}
 	stateFile         *stateFile // nil without a data directory
 	timer             *time.Timer
+	tunnelSession     *tunnelSession
 
 	mutex    sync.Mutex
 	sessions []*cacheSession // in configured order
@@ -79,10 +82,11 @@ func NewClient(options Options) *Client {
 		loadingChanged:    make(chan struct{}, 1),
 		saveRequested:     make(chan struct{}, 1),
 		identitiesChanged: make(chan struct{}, 1),
-		relay:             relayState{changed: make(chan struct{}, 1)},
+		relay:             relayState{changed: make(chan struct{}, 1), peerRevoked: make(chan struct{}, 1)},
 		timer:             time.NewTimer(options.Cycle),
 		selector:          selector{cycle: model.Cycle(options.Cycle), startedAt: options.StartedAt, needsKeys: options.NeedsKeys},
 	}
+	client.tunnelSession = newTunnelSession(client)
 	client.loadState()
 	client.loadIdentities()
 	client.SetCaches(options.Caches, options.ROASources...)
@@ -102,6 +106,9 @@ func (c *Client) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { c.saveState(ctx) })
+	if c.options.Tunnel != nil {
+		group.Go(func() { c.tunnelSession.run(ctx) })
+	}
 	if c.options.Relay != nil {
 		group.Go(func() { c.superviseRelay(ctx) })
 		group.Go(func() { c.saveIdentities(ctx) })
@@ -172,11 +179,15 @@ func (c *Client) Report(report api.RouterReport) {
 	isUrgent := c.report != nil &&
 		(c.report.Position != report.Position || api.NewEmergencyProbeRounds(c.probes).HasNewZeroAnswer(c.report.Answers, report.Answers))
 	c.report = &report
-	for _, session := range c.listSessions() {
-		session.rtrClient.SetReport(c.report)
+	sendReport := func(rtrClient *rtr.Client) {
+		rtrClient.SetReport(c.report)
 		if isUrgent {
-			session.rtrClient.ExpediteReport()
+			rtrClient.ExpediteReport()
 		}
+	}
+	sendReport(c.tunnelSession.rtrClient)
+	for _, session := range c.listSessions() {
+		sendReport(session.rtrClient)
 	}
 }
 
@@ -236,6 +247,9 @@ func (c *Client) replaceSessions(caches []sessionConfig) (isOrphaned bool) {
 		}
 	}
 	c.forgetIdentities()
+	if c.options.Tunnel != nil && !c.needsTunnel() {
+		c.options.Tunnel.CloseConnection()
+	}
 	c.updateView()
 	c.updateProbes()
 	return c.selector.isOrphaned()
@@ -279,6 +293,9 @@ func (c *Client) updateView() {
 	now := ReadClocks()
 	previousOrigins := c.selector.origins
 	c.selector.updateView(now)
+	if c.needsTunnel() && c.selector.awaitsConfirmation() {
+		c.tunnelSession.rtrClient.RequestRefresh()
+	}
 	c.timer.Reset(c.selector.computeTimerDelay(now))
 	c.notifySupervisor()
 	previousView := c.current.Swap(c.selector.view)
@@ -290,7 +307,7 @@ func (c *Client) updateView() {
 
 // updateProbes requires c.mutex.
 func (c *Client) updateProbes() {
-	union, spare := c.probeBuffers[0][:0], c.probeBuffers[1]
+	union, spare := append(c.probeBuffers[0][:0], c.tunnelSession.probes...), c.probeBuffers[1]
 	for _, session := range c.listSessions() {
 		union, spare = sortedset.AppendUnion(spare[:0], union, session.probes, rtr.CompareProbes), union
 	}

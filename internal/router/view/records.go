@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -80,8 +81,8 @@ func (s *cacheSession) GetRevocationCursor() revocation.Cursor {
 
 // AddRevocations implements rtr.RevocationReceiver. The records wait for the rest of the answer, so that the routes
 // under the keys that replace theirs are validated first.
-func (s *cacheSession) AddRevocations(records []*revocation.Record, next revocation.Cursor) {
-	s.receivedRecords, s.receivedCursor = append(s.receivedRecords, records...), &next
+func (s *cacheSession) AddRevocations(records []*revocation.Record, next revocation.Cursor, repositoryClock clock.Remote) {
+	s.receivedRecords, s.receivedCursor, s.receivedClock = append(s.receivedRecords, records...), &next, repositoryClock
 	if len(s.receivedRecords) > revocation.MaxViewRecordCount {
 		s.owner.mutex.Lock()
 		defer s.owner.mutex.Unlock()
@@ -94,6 +95,7 @@ func (s *cacheSession) AddRevocations(records []*revocation.Record, next revocat
 func (s *cacheSession) storeRecords() {
 	if s.receivedCursor != nil {
 		s.owner.selector.records.addRecords(s.address, s.receivedRecords, *s.receivedCursor)
+		s.owner.selector.repositoryClock = cmp.Or(s.receivedClock, s.owner.selector.repositoryClock)
 		s.receivedRecords, s.receivedCursor = nil, nil
 		notify.Send(s.owner.saveRequested)
 	}

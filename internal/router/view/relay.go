@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/model"
@@ -47,12 +49,73 @@ type relayState struct {
 	changed      chan struct{}
 	status       RelayStatus
 	probeVersion uint64
+	announced    relayNews
 	// awaited is a peer's position that the view has lacked since behindSince, or zero. The times are on clock.Now.
 	awaited                  model.Position
 	behindSince, refreshedAt time.Duration
 	// heardAt is when a cache last sent data or probes, and pingedAt when the sessions were last pinged.
-	heardAt, pingedAt time.Duration
-	isPingDue         bool
+	heardAt   time.Duration
+	pingedAt  time.Time
+	isPingDue bool
+	// peerRevoked follows NotePeerRevocation.
+	peerRevoked      chan struct{}
+	urgentlyPingedAt time.Time
+}
+
+// relayNews is what a router tells its peers that it has received from a cache.
+type relayNews struct {
+	position     model.Position
+	probeVersion uint64
+}
+
+// These cover one emergency. While news keeps coming, some peer is always ahead, so without a lower sustained rate every
+// router of the federation would query each of its caches four times a second. See journal/federation-emergency-speed.md.
+const (
+	pingBurstCount         = 4
+	announcementBurstCount = 8
+)
+
+// urgentPingBurstCount is how many pings in a row are outside those limits. One more is per model.Cycle.PollInterval,
+// which adds little to the load of a federation-wide emergency.
+const urgentPingBurstCount = 4
+
+// NotePeerRevocation is called when a peer names a key of the view as revoked. It does not block.
+func (c *Client) NotePeerRevocation() { notify.Send(c.relay.peerRevoked) }
+
+// pingUrgently detects a silent loss of the caches within the shortest timeout, whatever news and slow answers came before.
+// It follows a revocation at a peer, and a peer's dial, since neighbours can lose their caches together.
+func (c *Client) pingUrgently(limiter *rate.Limiter) {
+	if c.relay.status.IsNeeded || time.Since(c.relay.urgentlyPingedAt) < c.selector.cycle.OverdueTimeout() || !limiter.Allow() {
+		return
+	}
+	c.relay.urgentlyPingedAt = time.Now()
+	for _, session := range c.listSessions() {
+		if !session.isPlainTCP {
+			session.rtrClient.ForgetSlowAnswers()
+			session.rtrClient.Ping()
+		}
+	}
+}
+
+// takeToken returns 0 if it has taken a token of limiter, and otherwise the delay until there is one.
+func takeToken(limiter *rate.Limiter) time.Duration {
+	reservation := limiter.Reserve()
+	delay := reservation.Delay()
+	if delay > 0 {
+		reservation.Cancel()
+	}
+	return delay
+}
+
+// updateAnnouncedNews returns the delay until it is due again.
+func (c *Client) updateAnnouncedNews(limiter *rate.Limiter) time.Duration {
+	if latest := (relayNews{c.getPosition(), c.relay.probeVersion}); latest != c.relay.announced {
+		if delay := takeToken(limiter); delay > 0 {
+			return delay
+		}
+		c.relay.announced = latest
+	}
+	return c.selector.cycle.PollInterval()
 }
 
 // GetRelayStatus returns what Options.OnRelayStatus has announced.
@@ -69,13 +132,30 @@ func (c *Client) HasPathsealCache() bool {
 	return c.selector.hasAttestedSource()
 }
 
+// HasResponsiveCache reports whether a direct or relayed session with a Pathseal cache has neither failed nor become overdue.
+// A relayed session that is about to start counts too.
+func (c *Client) HasResponsiveCache() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(c.listSessions(), func(session *cacheSession) bool {
+		if session.rtrClient.IsOverdue() {
+			return session.direct == nil && session.relayed == nil && !session.isPlainTCP && c.options.Relay.HasPath(c.identities[session.address])
+		}
+		return !session.isPlainTCP && session.lastError == ""
+	})
+}
+
 // superviseRelay starts and ends the relayed sessions, and tells the relay of the direct ones, until ctx ends.
 func (c *Client) superviseRelay(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	timer := time.NewTimer(0)
+	cycle := model.Cycle(c.options.Cycle)
+	pings := rate.NewLimiter(rate.Every(cycle.RefreshTimeout()), pingBurstCount)
+	announcements := rate.NewLimiter(rate.Every(cycle.RefreshTimeout()/2), announcementBurstCount)
+	urgentPings := rate.NewLimiter(rate.Every(cycle.PollInterval()), urgentPingBurstCount)
 	for {
-		var isAnnounced, isDialled bool
+		var isAnnounced, isDialled, hasPeerRevoked bool
 		select {
 		case <-ctx.Done():
 			return
@@ -83,20 +163,25 @@ func (c *Client) superviseRelay(ctx context.Context) {
 			isAnnounced = true
 		case <-c.options.Relay.Dialled():
 			isDialled = true
+		case <-c.relay.peerRevoked:
+			hasPeerRevoked = true
 		case <-c.relay.changed:
 		case <-timer.C:
 		}
 		c.mutex.Lock()
+		if isDialled || hasPeerRevoked {
+			c.pingUrgently(urgentPings)
+		}
 		now := clock.Now()
 		peerPosition := c.options.Relay.GetPeerPosition()
 		// A peer announces what its cache has told it. Unless the router has had the same news, its sessions may be dead.
 		hasMissedNews := peerPosition.Compare(c.getPosition()) > 0 || now-c.relay.heardAt > c.selector.cycle.OverdueTimeout()
 		c.relay.isPingDue = c.relay.isPingDue || isDialled || isAnnounced && hasMissedNews
-		timer.Reset(min(c.pingSessions(now), c.followPeerPosition(peerPosition, now)))
+		timer.Reset(min(c.pingSessions(pings), c.followPeerPosition(peerPosition, now), c.updateAnnouncedNews(announcements)))
 		previous := c.relay.status
 		c.relay.status = c.updateRelayedSessions(ctx, &group, now)
 		hasChanged := c.relay.status != previous
-		c.options.Relay.SetState(c.listRelayCaches(), c.getPosition(), c.relay.probeVersion)
+		c.options.Relay.SetState(c.listRelayCaches(), c.relay.announced.position, c.relay.announced.probeVersion)
 		c.mutex.Unlock()
 		if hasChanged {
 			c.options.OnRelayStatus()
@@ -107,12 +192,15 @@ func (c *Client) superviseRelay(ctx context.Context) {
 func (c *Client) getPosition() model.Position { return cmp.Or(c.selector.view, &View{}).Position }
 
 // pingSessions carries out relayState.isPingDue at a bounded rate, and returns the delay until it is due again.
-func (c *Client) pingSessions(now time.Duration) time.Duration {
-	if delay := c.relay.pingedAt + c.selector.cycle.OverdueTimeout() - now; c.relay.isPingDue && delay > 0 {
+func (c *Client) pingSessions(limiter *rate.Limiter) time.Duration {
+	if delay := c.selector.cycle.OverdueTimeout() - time.Since(c.relay.pingedAt); c.relay.isPingDue && delay > 0 {
 		return delay
 	}
 	if c.relay.isPingDue {
-		c.relay.isPingDue, c.relay.pingedAt = false, now
+		if delay := takeToken(limiter); delay > 0 {
+			return delay
+		}
+		c.relay.isPingDue, c.relay.pingedAt = false, time.Now()
 		for _, session := range c.listSessions() {
 			if !session.isPlainTCP {
 				session.rtrClient.Ping()
@@ -204,7 +292,7 @@ func (c *Client) assignRelayedTimeouts() {
 func (c *Client) startRelayedSession(ctx context.Context, group *sync.WaitGroup, direct *cacheSession, cache identity.Identity) {
 	relayed := &cacheSession{source: direct.source, owner: c, config: direct.config, direct: direct}
 	options := relayed.createClientOptions()
-	options.Identity = cache
+	options.Identity, options.OnOverdueChange = cache, c.notifySupervisor
 	options.DialRelay = func() (net.Conn, error) {
 		connection, peerName, err := c.options.Relay.DialCache(cache)
 		c.mutex.Lock()

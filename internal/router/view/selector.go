@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki/aspa"
@@ -54,6 +55,8 @@ type selector struct {
 	// nextKeyExpiry is the earliest expiry in view.Keys, or zero if there is none.
 	nextKeyExpiry time.Time
 	records       recordUnion
+	// repositoryClock has arrived with the latest records.
+	repositoryClock clock.Remote
 	// recordedRetiredKeys lists the retired keys in view.records.
 	recordedRetiredKeys []rtr.RetiredKey
 	withdrawals         withdrawalSet
@@ -194,8 +197,9 @@ func (s *selector) allowsOtherCache(update *rtr.Update, now time.Duration) bool 
 		return update.HasRevocations // The other cache runs release 0.3.0.
 	}
 	// The records apply whichever cache is selected, so a cache that has one earlier does not differ.
-	return slices.Equal(rtr.RemoveRevokedKeys(update.Keys, s.records.all), rtr.RemoveRevokedKeys(s.adopted.Keys, s.records.all)) &&
-		slices.Equal(update.RetiredKeys, s.adopted.RetiredKeys) && update.ROAs.Equal(s.view.ROAs)
+	hasSameKeys := sortedset.IsSame(update.Keys, s.adopted.Keys) ||
+		slices.Equal(rtr.RemoveRevokedKeys(update.Keys, s.records.all), rtr.RemoveRevokedKeys(s.adopted.Keys, s.records.all))
+	return hasSameKeys && slices.Equal(update.RetiredKeys, s.adopted.RetiredKeys) && update.ROAs.Equal(s.view.ROAs)
 }
 
 // allowsStandard reports whether a standard candidate may be used. A standard cache is assumed to
@@ -258,7 +262,7 @@ func (s *selector) setView(next View, isSameSource bool, now Instant) {
 	if next.records = s.records.all; !hasSameRecords || !sortedset.IsSame(next.Keys, previous.Keys) {
 		next.Keys = rtr.RemoveRevokedKeys(next.Keys, next.records)
 	}
-	next.RetiredKeys = s.listRetiredKeys(hasSameRecords)
+	next.RetiredKeys, next.RepositoryClock = s.listRetiredKeys(hasSameRecords), s.repositoryClock
 	if !sortedset.IsSame(next.Keys, previous.Keys) || !s.nextKeyExpiry.IsZero() && !now.Wall.Before(s.nextKeyExpiry) {
 		next.Keys, s.nextKeyExpiry = removeExpiredKeys(next.Keys, now.Wall)
 	}

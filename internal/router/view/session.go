@@ -33,6 +33,7 @@ type cacheSession struct {
 	appliedTrustUpdate []byte
 	receivedRecords    []*revocation.Record
 	receivedCursor     *revocation.Cursor
+	receivedClock      clock.Remote
 }
 
 // sessionConfig identifies a session across reloads.
@@ -67,13 +68,19 @@ func (s *cacheSession) VerifyAttestation(attestation model.Attestation) error {
 func (s *cacheSession) HandleUpdate(update *rtr.Update) {
 	// The view comes first, since the trust update may revoke this cache.
 	s.storeUpdate(update)
-	if len(update.TrustUpdate) > 0 && !bytes.Equal(update.TrustUpdate, s.appliedTrustUpdate) {
-		if err := s.owner.options.Credentials.ApplyTrustUpdate(update.TrustUpdate); err != nil {
-			s.owner.options.Logger.Warn("trust update failed", "cache", s.config.Address, "error", err)
-		} else {
-			s.appliedTrustUpdate = update.TrustUpdate
-		}
+	s.appliedTrustUpdate = s.owner.applyTrustUpdate(update, s.appliedTrustUpdate, s.config.Address)
+}
+
+// applyTrustUpdate returns the session's next value of applied, the last trust update that it has applied.
+func (c *Client) applyTrustUpdate(update *rtr.Update, applied []byte, cacheName string) []byte {
+	if len(update.TrustUpdate) == 0 || bytes.Equal(update.TrustUpdate, applied) {
+		return applied
 	}
+	if err := c.options.Credentials.ApplyTrustUpdate(update.TrustUpdate); err != nil {
+		c.options.Logger.Warn("trust update failed", "cache", cacheName, "error", err)
+		return applied
+	}
+	return update.TrustUpdate
 }
 
 func (s *cacheSession) storeUpdate(update *rtr.Update) {

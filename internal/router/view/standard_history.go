@@ -20,6 +20,8 @@ type standardHistory struct {
 	withdrawn map[model.KeyID]withdrawal
 	// restoredAt holds when this cache announced a key again that the view has as PossiblyRevoked, or as missing at a session's start.
 	restoredAt map[model.KeyID]time.Duration
+	// confirmation is the latest data of the tunnelSession, or nil.
+	confirmation *rtr.Update
 }
 
 func compareKeyIDs(x, y Key) int { return x.Compare(y.KeyID) }

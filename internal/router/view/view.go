@@ -73,6 +73,8 @@ type View struct {
 	Keys []Key
 	// RetiredKeys lists, sorted, the keys whose revocation was scheduled.
 	RetiredKeys []rtr.RetiredKey
+	// RepositoryClock is the clock of the times in RetiredKeys. It is not set until a cache has stated it to this process with a record.
+	RepositoryClock clock.Remote
 	// KeysVersion changes when Keys, RetiredKeys, a revocation record or a withdrawal does.
 	KeysVersion uint64
 	// ROAs is never nil, and is the same pointer while its content is unchanged.

@@ -98,6 +98,9 @@ func (s *selector) classifyWithdrawal(next *View, id model.KeyID, now Instant) w
 		entry.Cause = PossiblyRevoked
 	}
 	entry.WithdrawnAt, entry.observedAt, entry.Epoch = now.Wall, now.Boot, next.Position.Epoch
+	if confirmation := s.selected.confirmation; confirmation != nil {
+		entry.Epoch = max(entry.Epoch, confirmation.Attestation.Position.Epoch)
+	}
 	return entry
 }
 
@@ -105,7 +108,7 @@ func (s *selector) classifyWithdrawal(next *View, id model.KeyID, now Instant) w
 func (s *selector) mayRestore(candidate *source, entry withdrawal) bool {
 	update := candidate.update
 	switch {
-	case entry.Cause == Unavailable || entry.Cause == PossiblyRevoked && entry.Source == "":
+	case entry.Cause == Unavailable || entry.Cause == PossiblyRevoked && entry.Source == "" || candidate.isConfirmed(entry):
 		return true
 	case update.Extended:
 		// A recovery can lose a record that this router has not received.

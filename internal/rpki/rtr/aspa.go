@@ -77,7 +77,7 @@ func checkASPASize(size int) error {
 // listASPAChanges returns the changes that lead to current, in the order of section 11.2.3. replaced lists, the oldest first,
 // the records that customers had before each of their changes.
 func listASPAChanges(replaced []aspa.Record, current *aspa.Table) (changes []aspa.Record) {
-	slices.SortStableFunc(replaced, aspa.CompareCustomers)
+	replaced = slices.SortedStableFunc(slices.Values(replaced), aspa.CompareCustomers)
 	for _, known := range slices.CompactFunc(replaced, func(x, y aspa.Record) bool { return x.Customer == y.Customer }) {
 		if latest, _ := current.FindRecord(known.Customer); !latest.Equal(known) {
 			changes = append(changes, latest)

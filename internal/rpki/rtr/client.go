@@ -55,7 +55,7 @@ type ClientOptions struct {
 	SharedKeys *SharedKeys
 	// Identity, unless zero, is the only server that is accepted.
 	Identity identity.Identity
-	// DialRelay, if set, replaces the TCP connection to Address. It must not block.
+	// DialRelay, if set, replaces the TCP connection to Address. It must return when the context of Run ends.
 	DialRelay func() (net.Conn, error)
 	// OnOverdueChange, if set, follows each change of Client.IsOverdue. It must neither block nor call the Client.
 	OnOverdueChange func()
@@ -89,7 +89,7 @@ func NewClient(options ClientOptions) *Client {
 	delay := model.Cycle(options.Cycle).PollInterval()
 	return &Client{options: options, reportChanged: make(chan struct{}, 1), refreshPending: make(chan struct{}, 1),
 		refreshDelay: delay, retryDelay: delay, reportPacer: pace.NewPacer(expeditedReportCount, expeditedReportInterval),
-		watchdog: watchdog{timeout: model.Cycle(options.Cycle).OverdueTimeout(), onChange: options.OnOverdueChange}}
+		watchdog: watchdog{cycle: model.Cycle(options.Cycle), onChange: options.OnOverdueChange}}
 }
 
 // setBase records a complete transfer, and adopts the Refresh and Retry Intervals of a standard cache.
@@ -149,6 +149,7 @@ func (c *Client) Run(ctx context.Context) {
 			}
 			c.base = nil // The two sides may disagree about the data, so start from a Reset Query.
 		}
+		c.watchdog.recordFailure()
 		c.options.Handler.HandleError(err, false)
 		clock.Sleep(ctx, delay)
 	}

@@ -28,6 +28,8 @@ type clientSession struct {
 	probes              []api.Probe
 	// isSubscribed means that the cache sends revocation records instead of retired keys.
 	isSubscribed bool
+	// queriedAt, on clock.Now, precedes the latest query.
+	queriedAt time.Duration
 	// attestation is the latest one received. The cache omits it while the position is unchanged.
 	attestation model.Attestation
 }
@@ -87,7 +89,8 @@ func (s *clientSession) queryCache() (*Update, error) {
 	}
 	result.Attestation = s.attestation
 	s.client.isQueryPending.Store(false)
-	result.ReadAt = clock.Now()
+	s.queriedAt = clock.Now()
+	result.ReadAt = s.queriedAt
 	s.notified = false
 	if err := s.flushOutput(&output); err != nil {
 		return nil, err
@@ -200,7 +203,7 @@ func (s *clientSession) sendReports(ctx context.Context, version uint8) error {
 	for {
 		if latest := s.client.report.Load(); latest != sent {
 			report := *latest
-			output := encoder{version: version}
+			output := acquireEncoder(version)
 			report.Answers = sortedset.New(report.Answers[:min(len(report.Answers), MaxListLength)], compareAnswers)
 			if sent == nil || sent.Details != report.Details {
 				if err := output.addReportDetails(report.Details); err != nil {
@@ -208,7 +211,8 @@ func (s *clientSession) sendReports(ctx context.Context, version uint8) error {
 				}
 			}
 			output.addReport(&report, sentAnswers, s.client.getReportFlags())
-			if err := s.flushOutput(&output); err != nil {
+			err := s.flushOutput(output)
+			if output.release(); err != nil {
 				return err
 			}
 			sent = latest

@@ -18,7 +18,10 @@ const maxAge = 100 * 365 * 24 * time.Hour
 
 // CompareProbes is the order of the probe lists that a Client delivers.
 func CompareProbes(x, y api.Probe) int {
-	return cmp.Or(x.Key.Compare(y.Key), cmp.Compare(x.ProbeRound, y.ProbeRound), cmp.Compare(x.PreviousProbeRound, y.PreviousProbeRound),
+	if order := x.Key.Compare(y.Key); order != 0 || x == y {
+		return order
+	}
+	return cmp.Or(cmp.Compare(x.ProbeRound, y.ProbeRound), cmp.Compare(x.PreviousProbeRound, y.PreviousProbeRound),
 		cmp.Compare(encodeProbeKind(x), encodeProbeKind(y)))
 }
 
@@ -27,11 +30,12 @@ const (
 	emergencyBit = 1 << iota
 	countOnlyBit
 	keepsSignaturesBit
+	allowsRetiredRoutesBit
 )
 
 func encodeProbeKind(probe api.Probe) byte {
 	return emergencyBit*encodeFlag(probe.Emergency) | countOnlyBit*encodeFlag(probe.CountOnly) |
-		keepsSignaturesBit*encodeFlag(probe.KeepsSignatures)
+		keepsSignaturesBit*encodeFlag(probe.KeepsSignatures) | allowsRetiredRoutesBit*encodeFlag(probe.AllowsRetiredRoutes)
 }
 
 func compareAnswers(x, y api.ProbeAnswer) int {
@@ -165,6 +169,7 @@ func parseProbes(message pdu, before []api.Probe) ([]api.Probe, error) {
 		probe.Emergency = kind&emergencyBit != 0
 		probe.CountOnly = kind&countOnlyBit != 0
 		probe.KeepsSignatures = kind&keepsSignaturesBit != 0
+		probe.AllowsRetiredRoutes = kind&allowsRetiredRoutesBit != 0
 		return probe
 	})
 }
@@ -217,7 +222,8 @@ func parseReportDetails(message pdu) (details *api.RouterDetails, err error) {
 
 // readListChanges applies the (flags, item) records in the rest of body to the sorted list before.
 func readListChanges[T comparable](body *decoder, before []T, compare func(T, T) int, readItem func() T) ([]T, error) {
-	var changes []sortedset.Change[T]
+	const minRecordLength = 38
+	changes := make([]sortedset.Change[T], 0, len(body.remaining)/minRecordLength)
 	for body.hasMore() {
 		changes = append(changes, sortedset.Change[T]{Withdraw: !body.readFlag(), Item: readItem()})
 	}

@@ -2,6 +2,7 @@ package rtr
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/rpki/aspa"
@@ -37,6 +38,14 @@ type snapshot struct {
 	serial uint32
 	// history holds the deltas of consecutive serials; the last leads to serial.
 	history []delta
+	// lastDelta is the latest result of computeDelta, which most sessions ask for.
+	lastDelta atomic.Pointer[mergedDelta]
+}
+
+type mergedDelta struct {
+	delta
+	serial     uint32
+	withExpiry bool
 }
 
 // createSuccessor returns the snapshot that holds data. The serial advances only if a payload differs.
@@ -67,10 +76,14 @@ func (s *snapshot) createSuccessor(data Data) *snapshot {
 
 // computeDelta returns the minimal delta from serial, or false if serial is not retained.
 // Unless withExpiry is set, a key whose expiry alone has changed is omitted.
+// The result is immutable, and has its ROAs in the order of a response.
 func (s *snapshot) computeDelta(serial uint32, withExpiry bool) (delta, bool) {
 	distance := s.serial - serial // modulo 2^32
 	if distance > uint32(len(s.history)) {
 		return delta{}, false
+	}
+	if last := s.lastDelta.Load(); last != nil && last.serial == serial && last.withExpiry == withExpiry {
+		return last.delta, true
 	}
 	var merged delta
 	for _, step := range s.history[len(s.history)-int(distance):] {
@@ -83,10 +96,11 @@ func (s *snapshot) computeDelta(serial uint32, withExpiry bool) (delta, bool) {
 	if withExpiry {
 		compare = compareKeys
 	}
-	return delta{
-		keys:          sortedset.Minimize(merged.keys, compare),
-		roas:          sortedset.Minimize(merged.roas, comparePayloads),
-		retiredKeys:   sortedset.Minimize(merged.retiredKeys, compareRetiredKeys),
-		replacedASPAs: merged.replacedASPAs,
-	}, true
+	merged.keys, merged.roas = sortedset.Minimize(merged.keys, compare), sortedset.Minimize(merged.roas, comparePayloads)
+	merged.retiredKeys = sortedset.Minimize(merged.retiredKeys, compareRetiredKeys)
+	slices.SortFunc(merged.roas, comparePrefixChanges)
+	if distance > 0 {
+		s.lastDelta.Store(&mergedDelta{merged, serial, withExpiry})
+	}
+	return merged, true
 }

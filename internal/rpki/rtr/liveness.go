@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/host"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
@@ -17,17 +18,44 @@ const minRelayedTimeout = time.Second
 // maxCountedRoundTrip limits how far a slow connection attempt extends model.Cycle.OverdueTimeout.
 const maxCountedRoundTrip = 500 * time.Millisecond
 
+// slowWaitHalfLife is the time in which a slow answer loses half of its effect on the watchdog.
+const slowWaitHalfLife = 10 * time.Second
+
 // watchdog tells whether a cache is overdue: the client has waited for a connection or for a part of a response
 // for model.Cycle.OverdueTimeout and three round trips. A failed session does not end the wait.
+//
+// After a slow answer it waits twice as long as that took, at most for model.Cycle.RefreshTimeout. The cache or the router is then
+// overloaded, and a relayed session would add to the load of both.
 type watchdog struct {
-	timeout  time.Duration
+	cycle    model.Cycle
 	onChange func()
 
 	mutex     sync.Mutex
 	roundTrip time.Duration
-	// timer is nil unless the client waits.
+	// timer is nil unless the client waits. startedAt is the start of that wait, or zero if a session has failed since.
 	timer     *time.Timer
+	startedAt time.Time
 	isOverdue bool
+	// slowWait is the longest recent wait, which ended at slowWaitEndedAt.
+	slowWait        time.Duration
+	slowWaitEndedAt time.Time
+}
+
+// getSlowWait requires w.mutex.
+func (w *watchdog) getSlowWait() time.Duration {
+	return w.slowWait >> (time.Since(w.slowWaitEndedAt) / slowWaitHalfLife)
+}
+
+// recordFailure keeps an outage from counting as a slow answer.
+func (w *watchdog) recordFailure() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.startedAt = time.Time{}
+}
+
+// computeTimeout requires w.mutex.
+func (w *watchdog) computeTimeout() time.Duration {
+	return max(w.cycle.OverdueTimeout()+3*w.roundTrip, min(2*w.getSlowWait(), w.cycle.RefreshTimeout()))
 }
 
 func (w *watchdog) beginWait() {
@@ -37,7 +65,7 @@ func (w *watchdog) beginWait() {
 		return
 	}
 	var timer *time.Timer
-	timer = time.AfterFunc(w.timeout+3*w.roundTrip, func() {
+	timer = time.AfterFunc(w.computeTimeout(), func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		if w.timer == timer {
@@ -45,7 +73,7 @@ func (w *watchdog) beginWait() {
 			w.onChange()
 		}
 	})
-	w.timer = timer
+	w.timer, w.startedAt = timer, time.Now()
 }
 
 func (w *watchdog) endWait() {
@@ -53,11 +81,25 @@ func (w *watchdog) endWait() {
 	defer w.mutex.Unlock()
 	if w.timer != nil {
 		w.timer.Stop()
+		if wait := min(time.Since(w.startedAt), w.cycle.RefreshTimeout()); !w.startedAt.IsZero() && wait > w.getSlowWait() {
+			w.slowWait, w.slowWaitEndedAt = wait, time.Now()
+		}
 	}
 	if w.isOverdue {
 		w.onChange()
 	}
 	w.timer, w.isOverdue = nil, false
+}
+
+// ForgetSlowAnswers restores the shortest timeout after which the cache is overdue, also for a wait in progress.
+func (c *Client) ForgetSlowAnswers() {
+	w := &c.watchdog
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.slowWait = 0
+	if w.timer != nil && !w.isOverdue {
+		w.timer.Reset(w.computeTimeout() - min(time.Since(w.startedAt), w.cycle.RefreshTimeout()))
+	}
 }
 
 // IsOverdue reports whether the cache has failed, or is silent although it owes an answer. It requires ClientOptions.OnOverdueChange.
@@ -68,10 +110,10 @@ func (c *Client) IsOverdue() bool {
 }
 
 func (c *Client) dialCache(ctx context.Context) (net.Conn, error) {
+	c.watchdog.beginWait()
 	if c.options.DialRelay != nil {
 		return c.options.DialRelay()
 	}
-	c.watchdog.beginWait()
 	startedAt := time.Now()
 	socket, err := host.Dial(ctx, &net.Dialer{Timeout: c.timeout}, c.options.Address)
 	if err != nil {

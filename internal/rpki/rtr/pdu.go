@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 
 	"pathseal.example/pathseal/internal/node/identity"
 )
@@ -154,7 +155,7 @@ func getLengthLimits(version uint8, kind pduType, extended bool) (minimum, maxim
 	case typeSubscription:
 		return 8 + cursorLength, 8 + cursorLength
 	case typeRevocations:
-		return 8 + cursorLength, maxListPDULength
+		return recordsOffset, maxListPDULength
 	case typeAttestation:
 		return 8, maxAttestationLength
 	case typeViewStatus, typeProbes, typeReport:
@@ -216,6 +217,18 @@ type encoder struct {
 	version uint8
 	buffer  []byte
 }
+
+// encoders saves a cache from growing a buffer for each of thousands of sessions.
+var encoders = sync.Pool{New: func() any { return new(encoder) }}
+
+// acquireEncoder returns an empty encoder, which the caller must release.
+func acquireEncoder(version uint8) *encoder {
+	output := encoders.Get().(*encoder)
+	output.version, output.buffer = version, output.buffer[:0]
+	return output
+}
+
+func (e *encoder) release() { encoders.Put(e) }
 
 // beginPDU appends a header and returns its offset for endPDU, which sets the length.
 func (e *encoder) beginPDU(kind pduType, field uint16) int {

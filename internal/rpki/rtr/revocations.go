@@ -3,19 +3,25 @@ package rtr
 import (
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/revocation"
 )
 
-const cursorLength = 16
+const (
+	cursorLength = 16
+	// recordsOffset is the length of a Revocations PDU's header, cursor and repository time.
+	recordsOffset = headerLength + cursorLength + 8
+)
 
 // RevocationReceiver holds the revocation records that a Client has received from its cache.
 type RevocationReceiver interface {
 	// GetRevocationCursor returns the last argument of AddRevocations, also one of an earlier process.
 	GetRevocationCursor() revocation.Cursor
 	// AddRevocations is called for a part of the answer to a query. HandleUpdate or HandleError follows, also for a cache without data.
-	AddRevocations(records []*revocation.Record, next revocation.Cursor)
+	// The times of records count on repositoryClock, which is not set if the cache lacks it.
+	AddRevocations(records []*revocation.Record, next revocation.Cursor, repositoryClock clock.Remote)
 }
 
 // SetRevocations replaces the log that stands in for Data.Revocations before the first Publish.
@@ -28,14 +34,20 @@ func (s *Server) SetRevocations(log *revocation.Log) {
 	}
 }
 
+func (s *Server) getRepositoryTime() time.Time {
+	if s.options.GetRepositoryTime == nil {
+		return time.Time{}
+	}
+	return s.options.GetRepositoryTime()
+}
+
 func (e *encoder) addCursor(cursor revocation.Cursor) {
 	e.addUint64(cursor.Length)
 	e.addUint64(cursor.Hash)
 }
 
-func readCursor(message pdu) revocation.Cursor {
-	body := newDecoder(message)
-	return revocation.Cursor{Length: body.readUint64(), Hash: body.readUint64()}
+func (d *decoder) readCursor() revocation.Cursor {
+	return revocation.Cursor{Length: d.readUint64(), Hash: d.readUint64()}
 }
 
 func (e *encoder) addSubscription(cursor revocation.Cursor) {
@@ -43,16 +55,17 @@ func (e *encoder) addSubscription(cursor revocation.Cursor) {
 	e.addCursor(cursor)
 }
 
-func (e *encoder) addRevocations(records []*revocation.Record, next revocation.Cursor) {
+func (e *encoder) addRevocations(records []*revocation.Record, next revocation.Cursor, repositoryTime time.Time) {
 	defer e.endPDU(e.beginPDU(typeRevocations, 0))
 	e.addCursor(next)
+	e.addUint64(uint64(max(repositoryTime.UnixMilli(), 0)))
 	e.buffer = revocation.AppendRecords(e.buffer, records)
 }
 
 func (s *serverSession) handleSubscription(message pdu) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.sentRevocations = new(readCursor(message))
+	s.sentRevocations = new(newDecoder(message).readCursor())
 }
 
 // findUnsentRevocations returns the log of current, which may be nil, if the router has subscribed and lacks its end. It requires s.mutex.
@@ -70,15 +83,35 @@ func (s *serverSession) findUnsentRevocations(current *snapshot) *revocation.Log
 // sendRevocations precedes the rest of an answer, so that a router applies the records together with the keys that replace theirs.
 func (s *serverSession) sendRevocations(current *snapshot) error {
 	log := s.findUnsentRevocations(current)
-	for output := (encoder{version: s.version}); log != nil && *s.sentRevocations != log.GetEnd(); {
-		var records []*revocation.Record
-		records, *s.sentRevocations = log.ListChanges(*s.sentRevocations, time.Now())
-		output.addRevocations(records, *s.sentRevocations)
-		if err := s.flushOutput(&output); err != nil {
+	output := acquireEncoder(s.version)
+	defer output.release()
+	for log != nil && *s.sentRevocations != log.GetEnd() {
+		page := s.server.listRecords(log, *s.sentRevocations)
+		*s.sentRevocations = page.next
+		output.addRevocations(page.records, page.next, s.server.getRepositoryTime())
+		if err := s.flushOutput(output); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// recordPage is an immutable result of revocation.Log.ListChanges.
+type recordPage struct {
+	log         *revocation.Log
+	start, next revocation.Cursor
+	records     []*revocation.Record
+}
+
+// listRecords remembers its latest result, which most sessions ask for.
+func (s *Server) listRecords(log *revocation.Log, start revocation.Cursor) *recordPage {
+	page := s.lastRecordPage.Load()
+	if page == nil || page.log != log || page.start != start {
+		page = &recordPage{log: log, start: start}
+		page.records, page.next = log.ListChanges(start, time.Now())
+		s.lastRecordPage.Store(page)
+	}
+	return page
 }
 
 func (s *clientSession) subscribeToRevocations() error {
@@ -94,13 +127,18 @@ func (s *clientSession) receiveRevocations(message pdu) error {
 	if !s.isSubscribed {
 		return newError(CodeCorruptData, "PDU of type %d follows no subscription", message.getType())
 	}
-	records, err := revocation.ParseRecords(message[headerLength+cursorLength:])
+	records, err := revocation.ParseRecords(message[recordsOffset:])
 	if err != nil {
 		return message.newMalformedError()
 	}
 	if err := s.checkRevocation((*identity.Credentials).CheckRevocation); err != nil {
 		return err
 	}
-	s.client.options.Revocations.AddRevocations(records, readCursor(message))
+	body := newDecoder(message)
+	next, repositoryClock := body.readCursor(), clock.Remote{}
+	if milliseconds := body.readUint64(); milliseconds != 0 {
+		repositoryClock = clock.NewRemote(time.UnixMilli(int64(milliseconds)), s.queriedAt, clock.Now())
+	}
+	s.client.options.Revocations.AddRevocations(records, next, repositoryClock)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/node/identity/identitytest"
@@ -19,7 +20,7 @@ type recordingReceiver struct {
 
 func (r *recordingReceiver) GetRevocationCursor() revocation.Cursor { return r.cursor }
 
-func (r *recordingReceiver) AddRevocations(records []*revocation.Record, next revocation.Cursor) {
+func (r *recordingReceiver) AddRevocations(records []*revocation.Record, next revocation.Cursor, _ clock.Remote) {
 	r.cursor = next
 	r.records <- records
 }
@@ -77,7 +78,7 @@ func TestPreviousReleaseReceivesRetiredKeysInsteadOfRecords(t *testing.T) {
 
 func FuzzRevocationPDUs(f *testing.F) {
 	output := encoder{version: 1}
-	output.addRevocations(createRecords(1, 2), revocation.Cursor{Length: 2})
+	output.addRevocations(createRecords(1, 2), revocation.Cursor{Length: 2}, time.Unix(1e9, 0))
 	f.Add(output.buffer)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		transport, _ := openMemoryStream(t, input, true)
@@ -86,4 +87,28 @@ func FuzzRevocationPDUs(f *testing.F) {
 			client: NewClient(ClientOptions{Handler: invariantHandler{t}, Revocations: receiver})}
 		require.NoError(t, session.sendErrorReport(1, session.pollCache()))
 	})
+}
+
+// clockReceiver passes on whether each PDU has stated the repository's time.
+type clockReceiver chan bool
+
+func (clockReceiver) GetRevocationCursor() revocation.Cursor { return revocation.Cursor{} }
+
+func (r clockReceiver) AddRevocations(_ []*revocation.Record, _ revocation.Cursor, repositoryClock clock.Remote) {
+	r <- repositoryClock.IsSet()
+}
+
+func TestCacheThatLacksTheRepositorysTimeStatesNone(t *testing.T) {
+	federation := identitytest.NewFederation(t)
+	for _, repositoryTime := range []time.Time{{}, time.Now()} {
+		server, address := startServer(t, ServerOptions{
+			Credentials: federation.IssueCredentials(1, identity.RoleCache, "cache"), GetRepositoryTime: func() time.Time { return repositoryTime },
+		})
+		log, _ := new(revocation.Log).AppendRecords(createRecords(1))
+		server.SetRevocations(log)
+		receiver := make(clockReceiver, 8)
+		runInBackground(t, NewClient(ClientOptions{Address: address, Credentials: federation.IssueCredentials(1, identity.RoleRouter, "r1"),
+			Cycle: time.Hour, Handler: newRecordingHandler(), Revocations: receiver}).Run)
+		require.Equal(t, !repositoryTime.IsZero(), testutil.ReceiveValue(t, testTimeout, (chan bool)(receiver)))
+	}
 }

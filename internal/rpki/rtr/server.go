@@ -48,7 +48,9 @@ type ServerOptions struct {
 	OnDisconnect func(api.RouterReport)
 	// ForwardRenewal, if set, passes on the verified requests of RenewalProtocol.
 	ForwardRenewal func(context.Context, identity.RenewalRequest) (api.RenewalAnswer, error)
-	Logger         *slog.Logger
+	// GetRepositoryTime, if set, returns the time that accompanies revocation records, or zero for none.
+	GetRepositoryTime func() time.Time
+	Logger            *slog.Logger
 }
 
 // Server serves one changing data set. It answers No Data Available until the first Publish.
@@ -59,7 +61,8 @@ type Server struct {
 	connectionLog rate.Sometimes
 	probes        atomic.Pointer[probeLists]
 	// revocations is nil before the first SetRevocations.
-	revocations atomic.Pointer[revocation.Log]
+	revocations    atomic.Pointer[revocation.Log]
+	lastRecordPage atomic.Pointer[recordPage]
 
 	mutex    sync.Mutex // also serializes Publish
 	sessions map[*serverSession]struct{}
@@ -196,6 +199,7 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, tlsConfig
 	}
 	transport.isServer = true
 	session := &serverSession{server: s, stream: transport, version: latestVersion, wakeup: make(chan struct{}, 1)}
+	session.getPeer = sync.OnceValues(func() (identity.Identity, error) { return identity.FromConnection(transport.tlsState) })
 	s.mutex.Lock()
 	s.sessions[session] = struct{}{}
 	s.mutex.Unlock()

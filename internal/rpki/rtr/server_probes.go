@@ -4,7 +4,6 @@ import (
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/node/api"
-	"pathseal.example/pathseal/internal/node/identity"
 )
 
 // probeLists holds sorted lists of probes. It is immutable.
@@ -44,7 +43,7 @@ func (s *serverSession) listProbes() []api.Probe {
 	}
 	lists := s.server.probes.Load()
 	if s.reporterID == 0 {
-		if peer, err := identity.FromConnection(s.tlsState); err == nil {
+		if peer, err := s.getPeer(); err == nil {
 			s.reporterID = api.ComputeReporterID(peer.ASN, peer.Name)
 		}
 	}

@@ -35,6 +35,8 @@ type serverSession struct {
 	*stream
 	server *Server
 	wakeup chan struct{}
+	// getPeer returns the identity of the handshake.
+	getPeer func() (identity.Identity, error)
 	// refreshRequestedAt is the clock.Now of the latest refresh request that no read has followed, or 0.
 	refreshRequestedAt atomic.Int64
 	answers            []api.ProbeAnswer
@@ -135,7 +137,7 @@ func (s *serverSession) handleReport(message pdu) error {
 	if err := s.checkRevocation((*identity.Credentials).CheckLeafRevocation); err != nil {
 		return err
 	}
-	peer, err := identity.FromConnection(s.tlsState)
+	peer, err := s.getPeer()
 	if err != nil {
 		return err
 	}
@@ -195,7 +197,6 @@ func (s *serverSession) answerQuery(query pdu) error {
 	}
 	if query.getField() == s.getSessionID() {
 		if changes, ok := current.computeDelta(query.getSerial(), s.extended); ok {
-			slices.SortFunc(changes.roas, comparePrefixChanges)
 			return s.sendResponse(current, responseChanges{
 				keys: slices.Values(changes.keys), roas: slices.Values(changes.roas), retiredKeys: slices.Values(changes.retiredKeys),
 				aspas: listASPAChanges(changes.replacedASPAs, current.ASPAs),
@@ -219,7 +220,8 @@ type responseChanges struct {
 }
 
 func (s *serverSession) sendResponse(current *snapshot, changes responseChanges) error {
-	output := &encoder{version: s.version, buffer: make([]byte, 0, 256)}
+	output := acquireEncoder(s.version)
+	defer output.release()
 	output.addPDU(typeCacheResponse, s.getSessionID())
 	if s.extended {
 		if s.sentSnapshot == nil || s.sentSnapshot.Attestation.Position != current.Attestation.Position {
@@ -315,7 +317,8 @@ func (s *serverSession) sendNotifications() error {
 	if !s.negotiated {
 		return nil
 	}
-	output := encoder{version: s.version}
+	output := acquireEncoder(s.version)
+	defer output.release()
 	if current := s.getSnapshot(); current != nil {
 		requestedAt := s.refreshRequestedAt.Load()
 		refreshed := requestedAt != 0 && int64(current.ReadAt) >= requestedAt && s.refreshRequestedAt.CompareAndSwap(requestedAt, 0)
@@ -332,7 +335,7 @@ func (s *serverSession) sendNotifications() error {
 		output.addProbes(s.sentProbes, probes)
 		s.sentProbes = probes
 	}
-	return s.flushOutput(&output)
+	return s.flushOutput(output)
 }
 
 // isFollowingKeys reports whether the router has received the keys, and has ignored no Serial Notify for a cycle.

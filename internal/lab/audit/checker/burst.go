@@ -20,13 +20,13 @@ type Burst struct {
 	class      int32
 	// peerIndex is the index in Fabric.peers of the peer whose UPDATEs brought the changes.
 	peerIndex int32
-	// reason is the justification at the router itself until TraceCauses replaces it with the root cause.
+	// reason is the justification at the router itself until a Tracer replaces it with the root cause.
 	reason Reason
 	// changesSigning means that the peer's route changed between signed and unsigned.
 	changesSigning bool
 }
 
-// Bursts is sorted by class and start. Its text form is compact, because a large lab has millions.
+// Bursts is sorted by class and start. Its encoding is compact, because a large lab has hundreds of millions.
 type Bursts []Burst
 
 func (s Bursts) findClass(class int32) (first, end int) {
@@ -64,8 +64,8 @@ func (s Bursts) insertBurst(added Burst) Bursts {
 	return slices.Replace(s, first, last, added)
 }
 
-// MarshalText implements encoding.TextMarshaler.
-func (s Bursts) MarshalText() ([]byte, error) {
+// Encode returns the compact form that AppendDecoded reads.
+func (s Bursts) Encode() []byte {
 	var data []byte
 	var previous Burst
 	for _, b := range s {
@@ -81,20 +81,32 @@ func (s Bursts) MarshalText() ([]byte, error) {
 		}
 		previous = b
 	}
-	return base64.StdEncoding.AppendEncode(nil, data), nil
+	return data
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Bursts) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, s.Encode()), nil
 }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Bursts) UnmarshalText(text []byte) error {
 	data, err := base64.StdEncoding.AppendDecode(nil, text)
-	*s = nil
-	for b := (Burst{}); err == nil && len(data) > 0; *s = append(*s, b) {
+	if err == nil {
+		*s, err = Bursts(nil).AppendDecoded(data)
+	}
+	return err
+}
+
+// AppendDecoded appends the bursts of data, which is a result of Encode.
+func (s Bursts) AppendDecoded(data []byte) (Bursts, error) {
+	for b := (Burst{}); len(data) > 0; s = append(s, b) {
 		var fields [6]int64
 		for index := range fields {
 			var size int
 			fields[index], size = binary.Varint(data)
 			if size <= 0 {
-				return errors.New("the encoded bursts are truncated")
+				return nil, errors.New("the encoded bursts are truncated")
 			}
 			data = data[size:]
 		}
@@ -104,5 +116,5 @@ func (s *Bursts) UnmarshalText(text []byte) error {
 			int32(fields[4]), Reason(fields[5]>>1) % ReasonCount, fields[5]&1 != 0,
 		}
 	}
-	return err
+	return s, nil
 }

@@ -35,7 +35,7 @@ func newPrefixClasses(origins *Origins, named []netip.Prefix) *prefixClasses {
 	}
 	slices.SortFunc(named, netip.Prefix.Compare)
 	for _, prefix := range slices.Compact(named) {
-		if index, isConfigured := origins.indexes[prefix]; isConfigured {
+		if index, isConfigured := origins.indexes.findIndex(prefix); isConfigured {
 			c.classes[index] = c.addClass()
 		} else {
 			c.otherIndexes[prefix] = int32(len(c.classes))
@@ -58,7 +58,7 @@ func (c *prefixClasses) findPrefixIndex(prefix netip.Prefix, previousIndex int32
 			return index
 		}
 	}
-	if index, exists := c.origins.indexes[prefix]; exists {
+	if index, exists := c.origins.indexes.findIndex(prefix); exists {
 		return index
 	}
 	if index, exists := c.otherIndexes[prefix]; exists {

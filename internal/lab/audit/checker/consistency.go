@@ -23,11 +23,11 @@ type consistencyChecker struct {
 
 // EvaluateTables evaluates reachability, and checks that each router holds exactly
 // what its peers select and export. The dumps were taken during period, which
-// history and activities must cover. A difference that may be transient is
+// history, activities and Tracer.LastChanges must cover. A difference that may be transient is
 // exempted as ReasonConverging; the caller then takes new dumps.
-func EvaluateTables(history *History, activities Activities, tables []*Table, period Interval) *Findings {
+func EvaluateTables(history *History, activities Activities, lastChanges Bursts, tables []*Table, period Interval) *Findings {
 	c := &consistencyChecker{
-		History: history, period: period, findings: &Findings{}, laggingRouters: map[string]bool{}, lastChanges: make(Bursts, history.classCount),
+		History: history, period: period, findings: &Findings{}, laggingRouters: map[string]bool{}, lastChanges: lastChanges,
 	}
 	recoveryStart := period.Start.Add(-history.GetRecoveryTime())
 	c.isConverging = history.hasFault(recoveryStart, period.End, func(f *fault) bool {
@@ -35,11 +35,6 @@ func EvaluateTables(history *History, activities Activities, tables []*Table, pe
 	})
 	for _, activity := range activities {
 		c.isConverging = c.isConverging || activity.LastEventAt.After(period.Start.Add(-history.settleTime))
-		for _, burst := range activity.Changes {
-			if burst.end > c.lastChanges[burst.class].end {
-				c.lastChanges[burst.class] = burst
-			}
-		}
 	}
 	c.findLaggingRouters(tables)
 	byRouter := map[string]*Table{}

@@ -20,6 +20,8 @@ type cause struct {
 	changesSigning bool
 	// needsReason is false if the change is harmless, or has been reported as a violation.
 	needsReason bool
+	// isRelabeling means that only the label may change, so the record explains nothing at this router or its peers.
+	isRelabeling bool
 }
 
 // logChecker follows one router's log and evaluates the root causes in it against P2. Both passes run it.
@@ -60,6 +62,7 @@ func newLogChecker(history *History, router *inventory.Node, activities Activiti
 			inboundLink: history.newInboundLink(router, peer, activities), node: peer, index: int32(index),
 			powerLosses:  history.listPowerLosses(peer),
 			nextCommands: map[int32]int{},
+			isScanned:    activities != nil, restarts: activities[peer.Name].OwnRestarts[router.Name],
 		}
 	}
 	return c
@@ -72,13 +75,14 @@ func (c *logChecker) applyRecord(record *transition.Record) {
 		c.isAudited = c.recordsAll && !c.unaudited.containsTime(record.Time)
 		clear(c.unknownKeyReasons)
 	}
+	lastRecordAt := c.now
 	c.beginRecord(record)
 	switch event := &record.Event; record.Kind {
 	case transition.KindRoute, transition.KindBest:
 		c.prefixIndex = c.findPrefixIndex(c.prefix, c.prefixIndex)
 	case transition.KindStart:
 		c.resetProcess()
-		c.evaluateRestart()
+		c.evaluateRestart(lastRecordAt)
 	case transition.KindEnd:
 		c.resetProcess()
 	case transition.KindView:
@@ -176,6 +180,9 @@ func (c *logChecker) findCause(route *transition.Route) cause {
 		c.addViolation(P2, "UPDATE from %s was treated as malformed", route.Peer)
 		return cause{}
 	case isRetirement(route) || route.SignaturesOnly && route.State == model.RouteRetired && route.WasUsable:
+		if c.isBehindFailure(route) {
+			return cause{isRelabeling: true}
+		}
 		return cause{reason: peer.noteImpairment(c.evaluateRetirement(route)), changesSigning: true}
 	case route.State == model.RoutePending && route.Usable:
 		return cause{reason: ReasonPredecessor}

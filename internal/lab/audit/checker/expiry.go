@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -13,17 +14,9 @@ const expiryLeadCycles = 3
 
 // findCAOutages returns, by ASN, the periods in which faults kept all of a network's CAs from publishing.
 func (h *History) findCAOutages() map[uint32]Intervals {
-	outages := map[uint32]Intervals{}
-	for period, segment := range h.iterateFaultSegments {
-		for asn, cas := range h.cas {
-			periods := outages[asn]
-			if !slices.ContainsFunc(cas, func(ca *inventory.Node) bool { return segment.ReachedQuorum(ca.ID, period.Start, period.End) }) {
-				periods.addPeriod(period.Start, period.End)
-				outages[asn] = periods
-			}
-		}
-	}
-	return outages
+	return findFailedPeriods(h, slices.Collect(maps.Keys(h.cas)), 0, func(segment *History, asn uint32, period Interval) bool {
+		return !slices.ContainsFunc(h.cas[asn], func(ca *inventory.Node) bool { return segment.ReachedQuorum(ca.ID, period.Start, period.End) })
+	})
 }
 
 // mayHaveExpired reports whether, in a view of the given time, an outage of the CAs can have left the

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/lab/inventory"
@@ -102,6 +103,17 @@ func NewFabric(m *inventory.Inventory) *Fabric {
 		}
 	}
 	return f
+}
+
+// ListPeerNames returns the sorted names of the peers of routers. The checkers of those routers need only their Changes.
+func (f *Fabric) ListPeerNames(routers []*inventory.Node) (names []string) {
+	for _, router := range routers {
+		for _, peer := range f.peers[router.Name] {
+			names = append(names, peer.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // GetRecoveryTime returns how long after the end of a fault a BGP session can still be affected by it.

@@ -1,8 +1,12 @@
 package checker
 
 import (
+	"runtime"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -162,42 +166,51 @@ func (h *History) listPowerLosses(router *inventory.Node) (periods Intervals) {
 	return periods
 }
 
-// iterateFaultSegments yields the period between each two consecutive starts or ends of faults, with a History of only its faults.
-func (h *History) iterateFaultSegments(yield func(Interval, *History) bool) {
+// findFailedPeriods returns, for each of candidates, the periods between consecutive starts or ends of faults for which
+// hasFailed is true, each extended by recoveryTime. hasFailed gets a History of only that period's faults, and runs on all cores.
+func findFailedPeriods[Key comparable](
+	h *History, candidates []Key, recoveryTime time.Duration, hasFailed func(*History, Key, Interval) bool,
+) map[Key]Intervals {
 	var bounds []time.Time
 	for _, f := range h.faults {
 		bounds = append(bounds, f.Start, f.End)
 	}
 	slices.SortFunc(bounds, time.Time.Compare)
 	bounds = slices.CompactFunc(bounds, time.Time.Equal)
+	periodsByKey := map[Key]Intervals{}
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := 1; index < len(bounds); index++ {
-		start, end := bounds[index-1], bounds[index]
-		segment := History{Fabric: h.Fabric, requestIndex: h.requestIndex}
-		for _, f := range h.faults {
-			if !f.Start.After(start) && !f.End.Before(end) {
-				segment.indexFault(f)
+		group.Go(func() error {
+			period := Interval{bounds[index-1], bounds[index]}
+			segment := &History{Fabric: h.Fabric, requestIndex: h.requestIndex}
+			for _, f := range h.faults {
+				if !f.Start.After(period.Start) && !f.End.Before(period.End) {
+					segment.indexFault(f)
+				}
 			}
-		}
-		if !yield(Interval{start, end}, &segment) {
-			return
-		}
+			failed := slices.DeleteFunc(slices.Clone(candidates), func(key Key) bool { return !hasFailed(segment, key, period) })
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, key := range failed {
+				periods := periodsByKey[key]
+				periods.addPeriod(period.Start, period.End.Add(recoveryTime))
+				periodsByKey[key] = periods
+			}
+			return nil
+		})
 	}
+	_ = group.Wait()
+	return periodsByKey
 }
 
-// findCutOffPeriods evaluates reachability in each segment of the faults.
+// findCutOffPeriods extends each period: a router stays behind until its cache has read the repository, and silent until its next report.
 func (h *History) findCutOffPeriods() map[*inventory.Node]Intervals {
-	periodsByRouter := map[*inventory.Node]Intervals{}
-	for period, segment := range h.iterateFaultSegments {
-		start, end := period.Start, period.End
-		for _, router := range h.routerList {
-			if periods := periodsByRouter[router]; router.Signing && !segment.wasReachable(router, start, end) {
-				// A router stays behind until its cache has read the repository, and silent until its next report.
-				periods.addPeriod(start, end.Add(h.cycle/2+h.processingTime))
-				periodsByRouter[router] = periods
-			}
-		}
-	}
-	return periodsByRouter
+	recoveryTime := h.cycle/2 + h.processingTime
+	return findFailedPeriods(h, h.routerList, recoveryTime, func(segment *History, router *inventory.Node, period Interval) bool {
+		return router.Signing && !segment.wasReachable(router, period.Start, period.End)
+	})
 }
 
 // delivery bounds the delay of the messages on one connection.

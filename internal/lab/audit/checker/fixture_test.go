@@ -59,10 +59,11 @@ type testKey struct {
 
 // testLab builds a history. Times are in seconds, and records go to r3 unless a router is named.
 type testLab struct {
-	inventory *inventory.Inventory
-	evidence  Evidence
-	logs      map[string][]transition.Record
-	position  model.Position
+	lastChanges Bursts
+	inventory   *inventory.Inventory
+	evidence    Evidence
+	logs        map[string][]transition.Record
+	position    model.Position
 	// originKey belongs to r1; r2 rolls from oldKey to newKey.
 	originKey, oldKey, newKey, ownKey *testKey
 	// cutOffAt is when a router's views stop being renewed, and endAt when the logs end.
@@ -108,7 +109,7 @@ func (l *testLab) addKeyEvent(second int, eventType string, key *testKey) *api.K
 func newTestKey(asn uint32, number byte) *testKey {
 	privateKey := testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	return &testKey{
-		transition.ViewKey{KeyID: model.KeyID{ASN: asn, SKI: model.SKI{number}}, PublicKey: testutil.Must(privateKey.PublicKey.Bytes())},
+		transition.ViewKey{KeyID: model.KeyID{ASN: asn, SKI: model.SKI{number, 19: 1}}, PublicKey: testutil.Must(privateKey.PublicKey.Bytes())},
 		privateKey,
 	}
 }
@@ -263,17 +264,33 @@ func (l *testLab) buildHistory() *History {
 	return NewHistory(fabric, NewOrigins(fabric, prefixes), []*Evidence{&l.evidence})
 }
 
-// traceCauses passes the activities through JSON, as the hosts of a lab do.
+// traceCauses encodes the activities and traces each partition by itself, as an audit does. It sets l.lastChanges.
 func (l *testLab) traceCauses(history *History) Activities {
 	scanned, decoded := Activities{}, Activities{}
+	partitions := make([]map[string]Bursts, history.CountPartitions())
+	for index := range partitions {
+		partitions[index] = map[string]Bursts{}
+	}
 	for name, router := range history.routers {
 		scanner := NewScanner(history, router)
 		for _, record := range l.renewViews(name) {
 			scanner.AddRecord(&record)
 		}
 		scanned[name] = scanner.FinishScan(makeTime(l.endAt))
+		for index, bursts := range scanned[name].Changes.IteratePartitions {
+			partitions[index][name] = testutil.Must(Bursts(nil).AppendDecoded(bursts.Encode()))
+		}
 	}
-	return TraceCauses(history, testutil.Must(decoded, json.Unmarshal(testutil.Must(json.Marshal(scanned)), &decoded)))
+	tracer := NewTracer(history, testutil.Must(decoded, json.Unmarshal(testutil.Must(json.Marshal(scanned)), &decoded)))
+	for index, changes := range partitions {
+		for name, bursts := range tracer.TracePartition(index, changes) {
+			activity := decoded[name]
+			activity.Changes = append(activity.Changes, bursts...)
+			decoded[name] = activity
+		}
+	}
+	l.lastChanges = tracer.LastChanges
+	return decoded
 }
 
 func (l *testLab) evaluateLog() *Findings {

@@ -99,6 +99,9 @@ func (i *injection) getOutcome() string {
 
 func (c *logChecker) evaluateInjections() {
 	for _, i := range c.injections {
+		if i.delivery.End.Before(c.since) {
+			continue
+		}
 		outcome := i.getOutcome()
 		c.findings.Forgeries = append(c.findings.Forgeries, ForgeryResult{i.ID, i.Receiver, i.Prefix, i.Mutation, i.Expected, outcome})
 		violation := Violation{Promise: P1, Router: i.Receiver, Prefix: i.Prefix, Time: i.Start}

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -22,6 +23,8 @@ type Evidence struct {
 	KeyEvents []api.KeyEvent
 	// Orders is from the ledger, and is set for only one host.
 	Orders []ledger.Order
+	// Since, unless it is zero, limits the verdict to what happened from then on. It is set for only one host.
+	Since time.Time
 	// ManifestLifetimes holds the setting of each CA, by ASN.
 	ManifestLifetimes map[uint32]time.Duration
 }
@@ -56,6 +59,8 @@ type History struct {
 	manifestLifetimes map[uint32]time.Duration
 	// labDown holds the periods in which the lab was stopped or converging. unaudited adds those of its setup.
 	labDown, unaudited Intervals
+	// since is Evidence.Since. Earlier records still build the state that later ones are checked against.
+	since time.Time
 	// statuses is keyed by node ID and sorted by time.
 	statuses map[string][]inventory.StatusRecord
 }
@@ -74,6 +79,7 @@ func NewHistory(fabric *Fabric, origins *Origins, evidence []*Evidence) *History
 	var events []api.KeyEvent
 	for _, host := range evidence {
 		events = append(events, host.KeyEvents...)
+		h.since = cmp.Or(h.since, host.Since)
 		maps.Copy(h.manifestLifetimes, host.ManifestLifetimes)
 		for _, f := range pairFaults(host.Faults) {
 			h.addFault(f)

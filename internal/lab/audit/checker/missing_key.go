@@ -49,11 +49,23 @@ func (c *logChecker) evaluateRejection(route *transition.Route, peer *peerState)
 
 func (c *logChecker) listMissingKeys(hops []transition.Hop) (missing []model.KeyID) {
 	for _, hop := range hops {
-		if id := getKeyID(hop); c.viewKeys[id] == nil {
+		if id := c.expandKeyID(getKeyID(hop)); c.viewKeys[id] == nil {
 			missing = append(missing, id)
 		}
 	}
 	return missing
+}
+
+// expandKeyID returns the certified key that a key community names, or else id.
+func (c *logChecker) expandKeyID(id model.KeyID) model.KeyID {
+	if id.IsAbbreviated() && !id.SKI.IsZero() {
+		for certified := range c.keys {
+			if certified.Abbreviate() == id {
+				return certified
+			}
+		}
+	}
+	return id
 }
 
 func (c *logChecker) describeMissingKey(id model.KeyID) string {
@@ -106,8 +118,12 @@ func (c *logChecker) wasInjectedSince(start time.Time) bool {
 	return slices.ContainsFunc(c.forgeries[c.prefix], func(f *fault) bool { return f.overlapsPeriod(start.Add(-c.settleTime), c.now) })
 }
 
-// explainDowngrade returns why the router may have asked its peer to send route unsigned.
+// explainDowngrade returns why the router may have asked its peer to send route unsigned. Only release 0.3.0, which never
+// logs KeepsRetired, asks for that on a BGPsec session. A later router restarts the session without BGPsec.
 func (c *logChecker) explainDowngrade(route *transition.Route) (reason Reason) {
+	if session := c.sessions[route.Peer]; session != nil && session.BGPsec && session.KeepsRetired {
+		return ReasonNone
+	}
 	for _, hop := range route.Hops {
 		reason = selectReason(reason, c.explainUnknownKeys(hop.ASN))
 	}

@@ -18,7 +18,7 @@ const (
 // Origins indexes the configured prefixes of a lab. It is immutable.
 type Origins struct {
 	entries []originEntry
-	indexes map[netip.Prefix]int32
+	indexes prefixIndexes
 	// compared lists the sampled prefixes on which neighbours' tables are compared.
 	compared []netip.Prefix
 }
@@ -33,13 +33,13 @@ type originEntry struct {
 // NewOrigins indexes the prefixes that each network's routers originate when they start.
 func NewOrigins(fabric *Fabric, prefixesByASN map[uint32][]netip.Prefix) *Origins {
 	m := fabric.inventory
-	o := &Origins{entries: make([]originEntry, 0, m.PrefixCount), indexes: make(map[netip.Prefix]int32, m.PrefixCount)}
+	o := &Origins{entries: make([]originEntry, 0, m.PrefixCount), indexes: newPrefixIndexes(m.PrefixCount)}
 	comparedCount := max(1, min(maxComparedPrefixCount, maxComparedRouteCount/(2*len(m.Links)+1)))
 	comparedOneIn := max(m.SampleOneIn, m.PrefixCount/comparedCount) // A sparser sample is a subset of a denser one.
 	for _, asn := range slices.Sorted(maps.Keys(prefixesByASN)) {
 		soleOrigin := []uint32{asn}
 		for _, prefix := range prefixesByASN[asn] {
-			if index, exists := o.indexes[prefix]; exists {
+			if index, exists := o.indexes.findIndex(prefix); exists {
 				o.entries[index].asns = slices.Concat(o.entries[index].asns, soleOrigin)
 				continue
 			}
@@ -48,7 +48,7 @@ func NewOrigins(fabric *Fabric, prefixesByASN map[uint32][]netip.Prefix) *Origin
 				entry.comparedIndex = int32(len(o.compared))
 				o.compared = append(o.compared, prefix)
 			}
-			o.indexes[prefix] = int32(len(o.entries))
+			o.indexes.setIndex(prefix, int32(len(o.entries)))
 			o.entries = append(o.entries, entry)
 		}
 	}
@@ -94,7 +94,7 @@ func NewExpectation(history *History, activities Activities, at time.Time) *Expe
 	}
 	for prefix, candidates := range e.changed {
 		var configured []uint32
-		if index, exists := e.indexes[prefix]; exists {
+		if index, exists := e.indexes.findIndex(prefix); exists {
 			configured = e.entries[index].asns
 		}
 		candidates = append(candidates, configured...)

@@ -25,12 +25,14 @@ const (
 	ReasonRestored
 	ReasonPredecessor
 	ReasonConverging
+	ReasonExternalRoute
 	ReasonCount
 )
 
 var reasonNames = [ReasonCount]string{
 	"unexplained", "route_churn", "injected_update", "emergency", "gate_overridden", "router_fault", "policy_change",
 	"external_peer", "router_cut_off", "manifest_expiry", "bgpsec_upgrade", "route_restored", "predecessor_in_use", "still_converging",
+	"best_external_route",
 }
 
 func (r Reason) String() string { return reasonNames[r] }

@@ -3,7 +3,7 @@
 //
 // The lab's record of its inputs and the CAs' events form a History. An audit then
 // reads each router's log twice. A Scanner reduces the log to the router's
-// best-route changes, and TraceCauses keeps those that lead back to an input. Then
+// best-route changes, and a Tracer keeps those that lead back to an input. Then
 // a RouterChecker checks every record against the History and its peers' changes,
 // and a TableChecker checks the table dump. docs/audit.md states the rules.
 package checker

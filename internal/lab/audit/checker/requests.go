@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -16,7 +17,7 @@ type originationKey struct {
 	class  int32
 }
 
-// requestIndex indexes the lab's request logs. Each interval is the instant of a request.
+// requestIndex indexes the lab's request logs. Each interval is the instant of a request, except that a slow one to originate lasts longer.
 type requestIndex struct {
 	originations map[originationKey]Intervals
 	// commands holds the other requests to each router, such as reloads.
@@ -29,10 +30,10 @@ type requestIndex struct {
 	requestedRevocations map[model.SKI]bool
 }
 
-func addInstant[Key comparable](index map[Key]Intervals, key Key, at time.Time) {
-	instants := index[key]
-	instants.addPeriod(at, at)
-	index[key] = instants
+func addKeyedPeriod[Key comparable](index map[Key]Intervals, key Key, start, end time.Time) {
+	periods := index[key]
+	periods.addPeriod(start, end)
+	index[key] = periods
 }
 
 // listNamedPrefixes returns the prefixes of the announcements, withdrawals and injected UPDATEs.
@@ -75,11 +76,13 @@ func (h *History) addRequest(request *inventory.RequestRecord) {
 		h.requestedRevocations[request.RevokedSKI] = true
 	case node == nil:
 	case request.Path == api.PathOriginate:
+		// A change has the settle time after the period, so that of a slow request must precede the answer.
+		end := clock.SelectLater(request.Time, request.EndedAt.Add(h.processingTime-h.settleTime))
 		for _, origination := range request.Originations {
-			addInstant(h.originations, originationKey{node, h.getClass(origination.Prefix)}, request.Time)
+			addKeyedPeriod(h.originations, originationKey{node, h.getClass(origination.Prefix)}, request.Time, end)
 		}
 	case node.Role == identity.RoleRouter:
-		addInstant(h.commands, node, request.Time)
+		addKeyedPeriod(h.commands, node, request.Time, request.Time)
 	case request.Rollover != nil:
 		h.rolloverRequests[request.Rollover.Router] = append(h.rolloverRequests[request.Rollover.Router], request)
 	case node.Role == identity.RoleCA && request.Path == api.PathReload:

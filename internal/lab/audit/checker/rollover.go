@@ -6,6 +6,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 )
@@ -48,7 +49,7 @@ func (h *History) addRolloverEvent(event *api.KeyEvent) {
 func (h *History) ListRollovers() []api.Rollover {
 	finished := []api.Rollover{}
 	for _, r := range slices.SortedStableFunc(slices.Values(h.rollovers), func(a, b *rollover) int { return a.endedAt.Compare(b.endedAt) }) {
-		if r.endedAt.Before(endOfTime) && (!r.OldSKI.IsZero() || r.Emergency) {
+		if r.endedAt.Before(endOfTime) && !r.endedAt.Before(h.since) && (!r.OldSKI.IsZero() || r.Emergency) {
 			finished = append(finished, r.Rollover)
 		}
 	}
@@ -60,6 +61,9 @@ func (h *History) ListRollovers() []api.Rollover {
 func EvaluateCAs(history *History, end time.Time) *Findings {
 	findings := &Findings{}
 	for _, r := range history.rollovers {
+		if r.endedAt.Before(history.since) {
+			continue
+		}
 		request := api.RolloverRequest{Emergency: r.Emergency, AllKeys: r.AllKeys, Quarantine: r.Quarantine}
 		startedAt := r.StartedAt
 		for _, record := range history.rolloverRequests[r.Router] {
@@ -121,10 +125,11 @@ func (h *History) checkEmergencyDeadlines(findings *Findings, r *rollover, perio
 		limit := time.Duration(step.cycleCount * float64(h.cycle))
 		allowed := limit + 2*h.processingTime
 		start := h.findCARecovery(r.asn, period.Start, step.end, allowed)
-		// If a slow publication delays the switch by more than 0.2 cycle, the drain keeps its 0.5 cycle from the switch.
+		// At a short cycle the minimum wait for a publication can delay the switch by more than 0.2 cycle. The drain then keeps its 0.5.
 		stage := time.Duration(r.StageSeconds * float64(time.Second))
-		if stage > h.cycle/5 && r.PublicationAcknowledgedAt.Sub(period.Start) > h.cycle/10 && r.PublicationAcknowledgedAt.Sub(start) <= allowed {
-			start = clock.SelectLater(start, clock.SelectEarlier(r.PublicationAcknowledgedAt, r.StartedAt.Add(stage-h.cycle/10)))
+		waitedUntil := clock.SelectEarlier(r.PublicationAcknowledgedAt, r.StartedAt.Add(model.MinPublicationTimeout))
+		if stage > h.cycle/5 && waitedUntil.Sub(period.Start) > h.cycle/10 && r.PublicationAcknowledgedAt.Sub(start) <= allowed {
+			start = clock.SelectLater(start, clock.SelectEarlier(waitedUntil, r.StartedAt.Add(stage-h.cycle/10)))
 		}
 		if elapsed := step.end.Sub(start); elapsed > allowed {
 			findings.addViolation(Violation{Promise: P4, Router: r.Router, Time: step.end},
@@ -185,7 +190,7 @@ func (h *History) checkListedRevocations(findings *Findings, ca *inventory.Node)
 		for _, id := range status.RevokedKeys {
 			k := h.keys[id]
 			// A key that never reached the repository needs no revocation.
-			if k == nil || !k.publication.wasAcknowledgedBy(status.Start) {
+			if k == nil || !k.publication.wasAcknowledgedBy(status.Start) || status.End.Before(h.since) {
 				continue
 			}
 			findings.Counts[P3].Checked++

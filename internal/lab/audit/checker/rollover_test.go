@@ -1,11 +1,15 @@
 package checker
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
@@ -70,13 +74,10 @@ func TestEmergencyMeetsItsDeadlines(t *testing.T) {
 		{"timely publication", "P4: had not revoked", delayPublication(109, 119, 163)},
 		{"late switch after a timely publication", "P4: had not revoked", delayPublication(109, 125, 163)},
 		{"timely switch", "P4: had not revoked", delayPublication(119, 119, 163)},
-		{"slow publication", "", delayPublication(140, 150, 200)},
-		{"late after it", "P4: had not revoked", delayPublication(140, 150, 203)},
-		{"late after an early switch", "P4: had not revoked", delayPublication(140, 141, 194)},
-		{"late after a late switch", "P4: had not revoked", delayPublication(140, 160, 203)},
+		{"slow publication", "P4: had not revoked", delayPublication(140, 150, 200)},
 		{"late publication", "P4: had not revoked", delayPublication(163, 164, 170)},
-		{"end after a slow publication", "", func(l *testLab) {
-			r := l.finishEmergency(200, 400)
+		{"end after a slow publication", "P4: had not finished", func(l *testLab) {
+			r := l.finishEmergency(160, 400)
 			r.PublicationAcknowledgedAt, r.StageSeconds = makeTime(140), 50
 		}},
 		{"late end", "P4: had not finished", func(l *testLab) { l.finishEmergency(110, 363) }},
@@ -116,4 +117,26 @@ func TestStatusAPIClaimsNoMoreThanIsTrue(t *testing.T) {
 		{"revoked after the acknowledgement", "", listRevokedKey(151)},
 		{"revoked before the acknowledgement", "P3: listed as revoked", listRevokedKey(120)},
 	})
+}
+
+// With a cycle of 10 s, an emergency that starts at second 100 waits for its publication until 105.
+func TestOnlyTheMinimumWaitForAPublicationMovesTheDeadline(t *testing.T) {
+	for name, test := range map[string]struct {
+		publishedAt, switchedAt, revokedAt int
+		isLate                             bool
+	}{
+		"minimum wait":               {105, 106, 111, false},
+		"late after it":              {105, 106, 114, true},
+		"late after an early switch": {105, 105, 113, true},
+		"late after a late switch":   {105, 108, 114, true},
+		"longer wait":                {108, 109, 114, true},
+	} {
+		l := newTestLab()
+		l.inventory.Cycle = config.Duration(10 * time.Second)
+		r := l.finishEmergency(test.revokedAt, test.revokedAt+1)
+		r.PublicationAcknowledgedAt, r.StageSeconds = makeTime(test.publishedAt), float64(test.switchedAt-100)
+		if violations := fmt.Sprint(l.evaluateLog().Violations); strings.Contains(violations, "had not revoked") != test.isLate {
+			t.Errorf("%s: expected a late revocation: %t; violations %s", name, test.isLate, violations)
+		}
+	}
 }

@@ -32,9 +32,11 @@ type RouterChecker struct {
 	// freshSince is when the view last became fresh, and staleDeadline when it must have been flagged stale.
 	freshSince, staleDeadline time.Time
 	uncheckedStatuses         []inventory.StatusRecord
+	// hasReachedSince is set once the log has reached History.since.
+	hasReachedSince bool
 }
 
-// NewRouterChecker returns a checker for the log of router. activities must come from TraceCauses.
+// NewRouterChecker returns a checker for the log of router. The Changes of its peers in activities must come from a Tracer.
 func NewRouterChecker(history *History, activities Activities, router *inventory.Node, verifier *Verifier) *RouterChecker {
 	c := &RouterChecker{
 		logChecker: newLogChecker(history, router, activities, verifier), pendingRoutes: map[pendingKey]pendingRoute{},
@@ -46,6 +48,7 @@ func NewRouterChecker(history *History, activities Activities, router *inventory
 
 // AddRecord evaluates the next record of the log.
 func (c *RouterChecker) AddRecord(record *transition.Record) {
+	c.discardEarlierFindings(record.Time)
 	switch record.Kind {
 	case transition.KindRoute:
 		c.applyRecord(record)
@@ -62,6 +65,14 @@ func (c *RouterChecker) AddRecord(record *transition.Record) {
 		c.evaluateBest(&record.Route)
 	default:
 		c.evaluateEvent(record)
+	}
+}
+
+// discardEarlierFindings resets the findings when now first reaches History.since.
+func (c *RouterChecker) discardEarlierFindings(now time.Time) {
+	if !c.hasReachedSince && !now.Before(c.since) {
+		c.hasReachedSince = true
+		*c.findings = Findings{}
 	}
 }
 
@@ -136,14 +147,14 @@ func (c *RouterChecker) evaluateRoute(route *transition.Route) {
 // explainByPeer matches a received change with a change at the peer.
 func (c *RouterChecker) explainByPeer(input cause, route *transition.Route) Reason {
 	class := c.classes[c.prefixIndex]
-	start := input.peer.earliestSendTime
+	start := input.peer.getEarliestChangeTime(c.prefixIndex)
 	end := c.now.UnixMilli() + c.clockSkew.Milliseconds()
 	peerReason := input.peer.getChanges(class).findReason(start, end)
 	if input.changesSigning {
-		input.reason = selectReason(input.peer.signingChanges.findReason(start, end), input.reason)
+		input.reason = selectReason(input.peer.signingChanges.findReason(input.peer.earliestSendTime, end), input.reason)
 	}
 	if c.mayBeExternalRoute(input.peer, route) {
-		input.reason = selectReason(input.reason, peerReason)
+		input.reason = selectReason(selectReason(input.reason, peerReason), c.explainExternalUpdate(input.peer, end))
 	}
 	if input.reason == ReasonNone && !input.peer.consumeChange(class, start, end) {
 		if input.peer.consumeCommand(c.prefixIndex) {
@@ -152,22 +163,6 @@ func (c *RouterChecker) explainByPeer(input cause, route *transition.Route) Reas
 		return ReasonNone
 	}
 	return selectReason(input.reason, peerReason)
-}
-
-// mayBeExternalRoute reports whether route can replace the unsigned best external route that a signing router briefly
-// advertises over iBGP after a change. That route's later UPDATEs have no best-route change of their own.
-func (c *RouterChecker) mayBeExternalRoute(peer *peerState, route *transition.Route) bool {
-	return route.PreviousState == model.RouteUnsigned && peer.node.Signing && peer.node.ASN == c.router.ASN
-}
-
-// explainExternalRoute matches an UPDATE of a best external route with the change at peer that started the route's timer.
-// The peer can queue that UPDATE until the timer expires, and the settle time counts from then.
-func (c *RouterChecker) explainExternalRoute(peer *peerState, route *transition.Route) Reason {
-	if peer == nil || route.Cause != transition.CauseUpdate || !c.mayBeExternalRoute(peer, route) {
-		return ReasonNone
-	}
-	maxLifetime := 2 * model.Cycle(c.cycle).ExternalRouteTime()
-	return peer.getChanges(c.classes[c.prefixIndex]).findReason(peer.earliestSendTime-maxLifetime.Milliseconds(), peer.earliestSendTime)
 }
 
 func (c *RouterChecker) evaluateBest(best *transition.Route) {
@@ -224,6 +219,7 @@ func (c *RouterChecker) endProcess() {
 
 // FinishLog returns the findings for a log that was read up to the time end.
 func (c *RouterChecker) FinishLog(end time.Time) *Findings {
+	c.discardEarlierFindings(end)
 	c.prefix = netip.Prefix{}
 	if !c.wasStopped(c.router.ID, c.now, end) {
 		c.now = end

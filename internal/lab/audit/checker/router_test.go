@@ -180,6 +180,12 @@ func TestP2(t *testing.T) {
 		{"cut off from a key that signs", "router_cut_off", func(l *testLab) {
 			l.addPartition(90, 130, scopeView, "router:r2")
 			l.addKeyEvent(110, api.EventSigningSwitched, l.newKey)
+			l.addFallbackOfPeer(119)
+			l.resetSession(120)
+		}},
+		{"peer cut off without a pending route", "P2: session with r2", func(l *testLab) {
+			l.addPartition(90, 130, scopeView, "router:r2")
+			l.addKeyEvent(110, api.EventSigningSwitched, l.newKey)
 			l.resetSession(120)
 		}},
 		{"cut off with a pending route", "router_cut_off", func(l *testLab) {
@@ -343,4 +349,18 @@ func TestP5InTransitions(t *testing.T) {
 			l.addRoute(111, transition.Route{Prefix: testPrefix, Peer: "r2", State: model.RouteUnsigned, Usable: true})
 		}},
 	})
+}
+
+func TestSinceLimitsTheVerdictAndKeepsEarlierState(t *testing.T) {
+	for since, expectedCount := range map[int]int{115: 1, 120: 1, 121: 0} {
+		l := newTestLab()
+		l.evidence.Since = makeTime(since)
+		l.revokeKey(110, l.oldKey)
+		l.addView(111, []*testKey{l.newKey}, l.oldKey)
+		l.addRoute(120, l.signRoute(l.oldKey, l.originKey))
+		l.addRoute(130, l.signRoute(l.newKey, l.originKey))
+		if counts := l.evaluateLog().Counts[P1]; counts.Violations != expectedCount || counts.Checked != expectedCount+1 {
+			t.Errorf("since %d: expected %d violations and one valid route, got %+v", since, expectedCount, counts)
+		}
+	}
 }

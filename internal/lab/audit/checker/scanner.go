@@ -2,7 +2,6 @@ package checker
 
 import (
 	"cmp"
-	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -14,8 +13,14 @@ import (
 
 // Activity is what one router did that can affect others.
 type Activity struct {
-	// Changes holds its best-route changes, and SigningChanges when it stopped or resumed signing.
-	Changes, SigningChanges Bursts
+	// Changes holds its best-route changes. They are too many for one message, and travel by partition.
+	Changes Bursts `json:"-"`
+	// SigningChanges holds when it stopped or resumed signing.
+	SigningChanges Bursts
+	// These are keyed by peer name. OwnRestarts holds when a session ended for a reason that only this router's log shows.
+	ExternalUpdates map[string]ExternalUpdates
+	Backlogs        map[string]Backlogs
+	OwnRestarts     map[string]Intervals
 	// ErasedPeriods run from the last record before each power loss to the start of that fault.
 	ErasedPeriods Intervals
 	// LastEventAt is when a session last began or ended, or the router stopped or resumed signing.
@@ -31,22 +36,18 @@ type Activity struct {
 // Activities is keyed by router name.
 type Activities map[string]Activity
 
-// SelectChanges returns a copy that has only the Changes that the checkers of routers need: those of their peers.
-func (a Activities) SelectChanges(fabric *Fabric, routers []*inventory.Node) Activities {
-	isNeeded := map[string]bool{}
-	for _, router := range routers {
-		for _, peer := range fabric.peers[router.Name] {
-			isNeeded[peer.Name] = true
+// DropPrefixRanges frees what only the RouterChecker of a peer reads. A Tracer matches by class.
+func (a *Activity) DropPrefixRanges() {
+	for _, backlogs := range a.Backlogs {
+		for index := range backlogs {
+			backlogs[index].ChangedPrefixes = nil
 		}
 	}
-	selected := maps.Clone(a)
-	for name, activity := range selected {
-		if !isNeeded[name] {
-			activity.Changes = nil
-			selected[name] = activity
-		}
+	for peer, updates := range a.ExternalUpdates {
+		a.ExternalUpdates[peer] = slices.Clone(slices.CompactFunc(updates, func(x, y ExternalUpdate) bool {
+			return compareExternalUpdates(x, y) == 0 && x.ChangeSecond == y.ChangeSecond
+		}))
 	}
-	return selected
 }
 
 // SumErasedPeriods returns the total length of the routers' ErasedPeriods.
@@ -64,20 +65,27 @@ type Scanner struct {
 	logChecker
 	activity Activity
 	// lastCause is that of the latest KindRoute record, for lastPrefix.
-	lastCause  cause
-	lastPrefix netip.Prefix
+	lastCause   cause
+	lastPrefix  netip.Prefix
+	routeCauses transactionCauses
 	// openBursts holds the index in activity.Changes of the latest burst of each class and cause.
 	// Its keys have no times and no count. lastKey and lastIndex cache one entry.
 	openBursts map[Burst]int
 	lastKey    Burst
 	lastIndex  int
+	// lastChangeSeconds holds the Unix time of the latest change, by prefix index.
+	lastChangeSeconds []uint32
 }
 
 // NewScanner returns a Scanner for the log of router.
 func NewScanner(history *History, router *inventory.Node) *Scanner {
 	return &Scanner{
 		logChecker: newLogChecker(history, router, nil, nil), openBursts: map[Burst]int{}, lastKey: Burst{class: -1},
-		activity: Activity{Originations: map[netip.Prefix]bool{}, InvalidOrigins: map[netip.Prefix][]uint32{}},
+		lastChangeSeconds: make([]uint32, len(history.classes)),
+		activity: Activity{
+			Originations: map[netip.Prefix]bool{}, InvalidOrigins: map[netip.Prefix][]uint32{},
+			Backlogs: map[string]Backlogs{}, OwnRestarts: map[string]Intervals{}, ExternalUpdates: map[string]ExternalUpdates{},
+		},
 	}
 }
 
@@ -94,6 +102,13 @@ func (s *Scanner) AddRecord(record *transition.Record) {
 		if s.isAudited {
 			s.activity.LastEventAt = s.now
 		}
+		if peer := s.peerStates[record.Event.Peer]; peer != nil && peer.isOwnRestart {
+			addKeyedPeriod(s.activity.OwnRestarts, record.Event.Peer, s.now, s.now)
+		}
+	case transition.KindExternalUpdate:
+		s.addExternalUpdates(&record.Event)
+	case transition.KindBacklog:
+		s.addBacklog(&record.Event)
 	case transition.KindSigningKey:
 		if now := s.now.UnixMilli(); s.isAudited && wasSigning == s.signingKey.SKI.IsZero() {
 			s.activity.LastEventAt = s.now
@@ -103,9 +118,10 @@ func (s *Scanner) AddRecord(record *transition.Record) {
 		s.scanRoute(&record.Route)
 		s.lastCause = s.findCause(&record.Route)
 		s.lastPrefix = s.prefix
+		s.routeCauses.addCause(s.now, s.prefixIndex, s.lastCause)
 		// No best route changes, but a peer without the relay gets the route unsigned.
-		if s.isAudited && record.Route.State == model.RouteRetired && isRetirement(&record.Route) {
-			s.addChange(s.lastCause)
+		if s.isAudited && record.Route.State == model.RouteRetired && isRetirement(&record.Route) && !s.lastCause.isRelabeling {
+			s.addChange(s.prefixIndex, s.lastCause, 1)
 		}
 	case transition.KindBest:
 		if s.lastPrefix != s.prefix {
@@ -113,7 +129,7 @@ func (s *Scanner) AddRecord(record *transition.Record) {
 		}
 		s.lastPrefix = (netip.Prefix{})
 		if s.isAudited {
-			s.addChange(s.lastCause)
+			s.addChange(s.prefixIndex, s.lastCause, 1)
 		}
 	}
 }
@@ -133,8 +149,9 @@ func (s *Scanner) scanRoute(route *transition.Route) {
 	}
 }
 
-func (s *Scanner) addChange(c cause) {
-	key := Burst{class: s.classes[s.prefixIndex], peerIndex: noPeer, reason: c.reason, changesSigning: c.changesSigning}
+// addChange records a change that causes at most updateCount UPDATEs on each session, besides those of best external routes.
+func (s *Scanner) addChange(prefixIndex int32, c cause, updateCount int32) {
+	key := Burst{class: s.classes[prefixIndex], peerIndex: noPeer, reason: c.reason, changesSigning: c.changesSigning}
 	if c.peer != nil && !c.reason.exemptsLoss() {
 		key.peerIndex = c.peer.index
 		if c.reason == ReasonNone && c.peer.hasRecentCommand() {
@@ -155,7 +172,8 @@ func (s *Scanner) addChange(c cause) {
 	burst := &s.activity.Changes[s.lastIndex]
 	burst.start = min(burst.start, now)
 	burst.end = max(burst.end, now)
-	burst.count++
+	burst.count += updateCount
+	s.lastChangeSeconds[prefixIndex] = uint32(now / 1000)
 }
 
 // findErasedPeriod looks for a power loss between the latest record and the time end.
@@ -171,6 +189,9 @@ func (s *Scanner) findErasedPeriod(end time.Time) {
 // FinishScan returns the Activity of a log that was read up to the time end. The Scanner must not be used afterwards.
 func (s *Scanner) FinishScan(end time.Time) Activity {
 	s.findErasedPeriod(end)
+	for _, updates := range s.activity.ExternalUpdates {
+		slices.SortFunc(updates, compareExternalUpdates)
+	}
 	slices.SortFunc(s.activity.Changes, func(a, b Burst) int { return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.start, b.start)) })
 	return s.activity
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -24,12 +25,17 @@ type peerState struct {
 	lastPendingAt time.Time
 	// powerLosses holds the periods in which the peer's records can be missing because its host was about to lose power.
 	powerLosses Intervals
-	// earliestSendTime is inboundLink.getEarliestSendTime of receivedAt, in Unix milliseconds.
-	receivedAt       time.Time
-	earliestSendTime int64
+	// isOwnRestart means that the latest session record is an end which the router's own log explains as the start or end of a fallback.
+	// restarts holds those of the peer, if isScanned.
+	isOwnRestart, isScanned bool
+	restarts                Intervals
+	// earliestTimelySendTime is inboundLink.getEarliestSendTime of receivedAt, in Unix milliseconds. earliestSendTime includes a backlog.
+	receivedAt                               time.Time
+	earliestTimelySendTime, earliestSendTime int64
 	// isLosingPower means that receivedAt is in powerLosses.
 	isLosingPower bool
 	// firstCommand to commandEnd is the index range of the commands to the peer that can affect an UPDATE at receivedAt.
+	// A backlog does not extend it, because no record lists the prefixes that a command has changed.
 	firstCommand, commandEnd int
 	// nextCommands holds, by prefix index, the index of the first command that has not yet exempted a change.
 	nextCommands map[int32]int
@@ -44,8 +50,8 @@ func (c *logChecker) findPeer(name string) *peerState {
 	peer := c.lastPeer
 	if peer != nil && !peer.receivedAt.Equal(c.now) {
 		earliest := peer.getEarliestSendTime(c.now)
-		peer.receivedAt = c.now
-		peer.earliestSendTime = earliest.UnixMilli()
+		peer.receivedAt, peer.earliestTimelySendTime = c.now, earliest.UnixMilli()
+		peer.earliestSendTime = peer.backlogs.getBacklogStart(c.now, earliest).UnixMilli()
 		peer.isLosingPower = peer.powerLosses.overlapsPeriod(c.now.Add(-c.processingTime), c.now)
 		commands := c.commands[peer.node]
 		peer.firstCommand = commands.findIndex(c.clampToAuditedPeriod(earliest, c.now))
@@ -78,9 +84,11 @@ func (h *History) clampToAuditedPeriod(start, end time.Time) time.Time {
 	return start
 }
 
-func (c *logChecker) evaluateRestart() {
+// evaluateRestart takes the time of the previous process's last record. A crash since then explains this start, however late it is.
+func (c *logChecker) evaluateRestart(lastRecordAt time.Time) {
 	c.restartReason = ReasonNone
-	if c.hasFault(c.now.Add(-c.settleTime), c.now, func(f *fault) bool { return f.Type == faultCrash && f.stopsNode(c.router.ID) }) {
+	isCrash := func(f *fault) bool { return f.Type == faultCrash && f.stopsNode(c.router.ID) }
+	if c.hasFault(clock.SelectEarlier(lastRecordAt, c.now.Add(-c.settleTime)), c.now, isCrash) {
 		c.restartReason = ReasonFault
 	}
 	c.signingReason = c.restartReason
@@ -95,22 +103,27 @@ func (c *logChecker) evaluateRestart() {
 func (c *logChecker) evaluateSession(event *transition.Event) {
 	previous, peer := c.sessions[event.Peer], c.findPeer(event.Peer)
 	c.sessions[event.Peer] = new(*event)
-	switch {
-	case peer == nil:
+	if peer == nil {
 		return
+	}
+	hasEnded := !event.Established && previous != nil && previous.Established
+	isSigned := hasEnded && c.router.Signing && peer.node.Signing
+	isOwnFallback := isSigned && c.mayUseFallback(c.router, peer.lastPendingAt)
+	peer.isOwnRestart = isOwnFallback || isSigned && !previous.BGPsec
+	switch {
 	case event.Established:
 		// A restarting peer defers its table until it has those of its own peers.
 		peer.transferDeadline = c.now.Add(c.inventory.RestartTime.Duration() + c.settleTime)
 		return
-	case previous == nil || !previous.Established:
+	case !hasEnded:
 		return
 	case c.wasCut(c.router.ID, peer.node.ID, scopeAll, c.now.Add(-c.GetRecoveryTime()), c.now):
 		peer.resetReason = ReasonFault
 	case peer.hasRecentCommand() || c.explainCommand() != ReasonNone:
 		peer.resetReason = ReasonPolicy
-	case c.router.Signing && peer.node.Signing && (c.mayUseFallback(c.router, peer.lastPendingAt) || c.mayUseFallback(peer.node, c.now)):
+	case isOwnFallback || isSigned && c.mayPeerUseFallback(peer):
 		peer.resetReason = ReasonCutOff // The unsigned fallback is a graceful restart.
-	case !previous.BGPsec && c.router.Signing && peer.node.Signing && c.isAudited:
+	case isSigned && !previous.BGPsec && c.isAudited:
 		peer.resetReason = ReasonUpgrade
 	default:
 		peer.resetReason = ReasonNone
@@ -118,6 +131,13 @@ func (c *logChecker) evaluateSession(event *transition.Event) {
 	if c.countTransition() && !c.countExemption(peer.resetReason) {
 		c.addUnexplained("session with %s ended without a fault or a command at either end: %s", event.Peer, event.Reason)
 	}
+}
+
+// mayPeerUseFallback requires the peer's own log to explain the same restart, so that two routers cannot exempt each other's.
+// The first pass lacks that log, and reports nothing.
+func (c *logChecker) mayPeerUseFallback(peer *peerState) bool {
+	isConfirmed := !peer.isScanned || peer.restarts.overlapsPeriod(c.now.Add(-c.settleTime), c.now.Add(c.settleTime))
+	return isConfirmed && c.mayUseFallback(peer.node, c.now)
 }
 
 // mayUseFallback reports whether faults have recently cut router off for a cycle, since its view can be a cycle older,

@@ -130,7 +130,7 @@ func (c *TableChecker) evaluateRow(route *transition.Route, isBest bool) {
 	if route.Set != nil {
 		c.lastPacked[route.Peer] = route.Prefix
 	}
-	index, isConfigured := c.expectation.indexes[route.Prefix]
+	index, isConfigured := c.expectation.indexes.findIndex(route.Prefix)
 	if !isConfigured {
 		if isBest {
 			c.reachedOthers[route.Prefix] = true
@@ -234,7 +234,7 @@ func (c *TableChecker) FinishDump(readErr error) (*Findings, *Table) {
 		}
 	}
 	for prefix, origins := range c.expectation.changed {
-		index, isConfigured := c.expectation.indexes[prefix]
+		index, isConfigured := c.expectation.indexes.findIndex(prefix)
 		checkPrefix(prefix, origins, isConfigured && isReached(index) || c.reachedOthers[prefix])
 		delete(c.reachedOthers, prefix)
 	}

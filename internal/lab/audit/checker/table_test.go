@@ -68,7 +68,7 @@ func (l *testLab) evaluateTables(routes testTables) *Findings {
 		findings.Merge(part)
 		tables = append(tables, table)
 	}
-	findings.Merge(EvaluateTables(history, activities, tables, Interval{now, now}))
+	findings.Merge(EvaluateTables(history, activities, l.lastChanges, tables, Interval{now, now}))
 	return findings
 }
 

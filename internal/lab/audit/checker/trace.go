@@ -3,41 +3,69 @@ package checker
 import (
 	"cmp"
 	"math"
-	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/lab/inventory"
 )
 
-// TraceCauses follows each burst back, from peer to peer, to an input of the lab. It returns the
-// activities with only the bursts that have such a root cause, and with that cause as their reason.
-// Routers therefore cannot exempt each other's changes in a cycle.
-func TraceCauses(history *History, activities Activities) Activities {
-	// Each tracer takes a range of classes, so that the results concatenate in order.
-	tracers := make([]*tracer, 4*runtime.GOMAXPROCS(0))
-	links := history.listInboundLinks(activities)
-	var tasks sync.WaitGroup
-	for index := range tracers {
-		t := &tracer{History: history, scanned: activities, links: links, traced: make([]Bursts, len(links)), result: make([]Bursts, len(links))}
-		tracers[index] = t
-		tasks.Go(func() {
-			classCount := int(history.classCount)
-			for class := index * classCount / len(tracers); class < (index+1)*classCount/len(tracers); class++ {
-				t.traceClass(int32(class))
-			}
-		})
-	}
-	tasks.Wait()
-	traced := Activities{}
-	for index, router := range history.routerList {
-		activity := activities[router.Name]
-		activity.Changes = nil
-		for _, t := range tracers {
-			activity.Changes = append(activity.Changes, t.result[index]...)
+// partitionClassCount is the number of classes in a partition. No cause crosses classes, so each partition is traced by itself.
+const partitionClassCount = 8
+
+// CountPartitions returns the number of partitions of the prefix classes.
+func (h *History) CountPartitions() int { return int(h.classCount-1)/partitionClassCount + 1 }
+
+// IteratePartitions yields the index and the bursts of each partition that has any.
+func (s Bursts) IteratePartitions(yield func(int, Bursts) bool) {
+	for len(s) > 0 {
+		partition := s[0].class / partitionClassCount
+		end, _ := s.findClass((partition + 1) * partitionClassCount)
+		if !yield(int(partition), s[:end]) {
+			return
 		}
-		traced[router.Name] = activity
+		s = s[end:]
+	}
+}
+
+// Tracer follows each burst back, from peer to peer, to an input of the lab. Routers therefore
+// cannot exempt each other's changes in a cycle. It is safe for concurrent use.
+type Tracer struct {
+	history    *History
+	activities Activities
+	links      [][]inboundLink
+	// LastChanges is indexed by class, and holds the last burst that TracePartition has returned for any router.
+	LastChanges Bursts
+}
+
+// NewTracer returns a Tracer that uses all of activities except their Changes.
+func NewTracer(history *History, activities Activities) *Tracer {
+	return &Tracer{history, activities, history.listInboundLinks(activities), make(Bursts, history.classCount)}
+}
+
+// TracePartition takes the Changes of one partition by router name. It returns those that have a root cause, with that as their reason.
+func (p *Tracer) TracePartition(partition int, changes map[string]Bursts) map[string]Bursts {
+	routerCount := len(p.links)
+	t := &tracer{
+		History: p.history, scanned: make([]Activity, routerCount), links: p.links,
+		traced: make([]Bursts, routerCount), result: make([]Bursts, routerCount),
+	}
+	for index, router := range t.routerList {
+		t.scanned[index] = p.activities[router.Name]
+		t.scanned[index].Changes = changes[router.Name]
+	}
+	for class := int32(partition) * partitionClassCount; class < min(int32(partition+1)*partitionClassCount, t.classCount); class++ {
+		t.traceClass(class)
+	}
+	traced := map[string]Bursts{}
+	for index, bursts := range t.result {
+		if len(bursts) > 0 {
+			traced[t.routerList[index].Name] = bursts
+		}
+		for _, burst := range bursts {
+			if burst.end > p.LastChanges[burst.class].end {
+				p.LastChanges[burst.class] = burst
+			}
+		}
 	}
 	return traced
 }
@@ -55,7 +83,7 @@ func (h *History) listInboundLinks(activities Activities) [][]inboundLink {
 // tracer traces one class at a time. Its slices are indexed like Fabric.routerList.
 type tracer struct {
 	*History
-	scanned Activities
+	scanned []Activity
 	links   [][]inboundLink
 	// traced holds the bursts of the current class that have a root cause, and untraced the others.
 	traced, result []Bursts
@@ -69,8 +97,8 @@ type routerBurst struct {
 
 func (t *tracer) traceClass(class int32) {
 	t.untraced = t.untraced[:0]
-	for index, router := range t.routerList {
-		activity := t.scanned[router.Name]
+	for index := range t.scanned {
+		activity := &t.scanned[index]
 		first, end := activity.Changes.findClass(class)
 		for _, burst := range activity.Changes[first:end] {
 			t.untraced = append(t.untraced, routerBurst{burst, index})
@@ -110,10 +138,13 @@ func (t *tracer) propagateReasons(isAccepted func(Reason) bool) {
 		t.untraced = slices.DeleteFunc(t.untraced, func(burst routerBurst) bool {
 			if burst.peerIndex != noPeer {
 				link := &t.links[burst.routerIndex][burst.peerIndex]
-				start := link.getEarliestSendTime(time.UnixMilli(burst.start)).UnixMilli()
+				receivedAt := time.UnixMilli(burst.start)
+				start := link.backlogs.getBacklogStart(receivedAt, link.getEarliestSendTime(receivedAt)).UnixMilli()
 				end := burst.end + t.clockSkew.Milliseconds()
+				changes := t.traced[link.peerRouterIndex]
+				upstream := selectReason(changes.findReason(start, end), link.externalUpdates.findReason(changes, burst.class, -1, start, end))
 				// A command to the peer is the cause only of changes that nothing else explains.
-				if upstream := t.traced[link.peerRouterIndex].findReason(start, end); burst.reason == ReasonPolicy {
+				if burst.reason == ReasonPolicy {
 					burst.reason = selectReason(upstream, ReasonPolicy)
 				} else {
 					burst.reason = selectReason(burst.reason, upstream)
@@ -136,6 +167,8 @@ type inboundLink struct {
 	peerRouterIndex int
 	// changes and signingChanges are the peer's.
 	changes, signingChanges Bursts
+	backlogs                Backlogs
+	externalUpdates         ExternalUpdates
 	// consumedCounts says, for each of changes, how many received changes it has exempted.
 	consumedCounts []int32
 	// classStart to classEnd is the index range in changes of the class that was last looked up.
@@ -148,6 +181,7 @@ func (h *History) newInboundLink(router, peer *inventory.Node, activities Activi
 		delivery:        h.newDelivery(func(f *fault) bool { return f.cutsConnection(router.ID, peer.ID, scopeAll) }),
 		peerRouterIndex: h.routerIndexes[peer], class: -1,
 		changes: activities[peer.Name].Changes, signingChanges: activities[peer.Name].SigningChanges,
+		backlogs: activities[peer.Name].Backlogs[router.Name], externalUpdates: activities[peer.Name].ExternalUpdates[router.Name],
 	}
 }
 

@@ -17,7 +17,8 @@ function createMemberRow(member) {
   const action = manualActions[member.manual_cause];
   const routers = member.manual_cause === "external_router" ? `: ${member.external_routers.join(", ")}` : "";
   return createRow(member.asn, `AS${member.asn}`, createBadge(member.state, stateStyles[member.state]), formatNumber(member.key_count),
-    formatNumber(member.remaining_key_count), action && createElement("span", { class: "error" }, action + routers));
+    formatNumber(member.remaining_key_count),
+    action ? createElement("span", { class: "error" }, action + routers) : member.ca_unknown && "its CA may have stopped");
 }
 
 export function renderOrder({ ledger: { order }, getAge }) {

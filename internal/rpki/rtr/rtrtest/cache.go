@@ -5,12 +5,12 @@ package rtrtest
 import (
 	"context"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/roa"
@@ -31,7 +31,7 @@ type Cache struct {
 // mutual TLS and the extensions. With zero options the data does not go stale.
 func StartCache(options rtr.ServerOptions) (*Cache, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+	listener, err := host.Listen(ctx, "127.0.0.1:0")
 	if err != nil {
 		cancel()
 		return nil, err

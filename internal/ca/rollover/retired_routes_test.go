@@ -1,0 +1,89 @@
+package rollover
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// leaveRetiredRoutes runs a scheduled rollover that skips a failed router, and returns its old key.
+func (h *harness) leaveRetiredRoutes() model.SKI {
+	evidence := createOpenEvidence()
+	evidence.LeavesRetiredRoutes = true
+	h.blockedPhase, h.blockedEvidence = api.PhaseDrain, &evidence
+	result := h.GetRollover(h.startRequest(api.RolloverRequest{}), h.now)
+	require.Equal(h.t, api.DrainUnconfirmed, result.DrainResult)
+	h.blockedPhase, h.blockedEvidence = "", nil
+	return result.OldSKI
+}
+
+func TestEmergencyRevokesNoKeyUntilTheRetiredRoutesHaveDrained(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		h := newHarness(t)
+		h.heldSKI = h.leaveRetiredRoutes()
+		if restarts {
+			h.restartFrom(h.copyDisk())
+		}
+		status := h.GetStatus(h.now)
+		id := h.startRequest(api.RolloverRequest{Emergency: true, AllKeys: true})
+		h.runFor(10*time.Second, time.Second)
+		h.checkPhase(id, api.PhaseDrain)
+		h.checkPublished(status.ActiveSKI, true)
+		h.heldSKI = model.SKI{}
+		h.runFor(time.Second, time.Second)
+		require.Equal(t, api.DrainComplete, h.GetRollover(id, h.now).DrainResult)
+		h.checkIdle()
+	}
+}
+
+func TestRetiredRoutesHoldAnEmergencyOnlyUntilItsDeadline(t *testing.T) {
+	h := newHarness(t)
+	h.heldSKI = h.leaveRetiredRoutes()
+	id := h.startRequest(api.RolloverRequest{Emergency: true})
+	h.runFor(testPolicy.Cycle.EmergencyDrainTimeout()+time.Second, time.Second)
+	h.checkPhase(id, api.PhaseDone)
+	require.NotEqual(t, api.DrainComplete, h.GetRollover(id, h.now).DrainResult)
+}
+
+func TestEmergencyIgnoresEvidenceThatLeavesRetiredRoutes(t *testing.T) {
+	h := newHarness(t)
+	evidence := createOpenEvidence()
+	evidence.LeavesRetiredRoutes = true
+	h.blockedPhase, h.blockedEvidence = api.PhaseDrain, &evidence
+	h.Policy.SkipsHungRouters = true
+	h.checkPhase(h.startRequest(api.RolloverRequest{Emergency: true}), api.PhaseDrain)
+	for _, gate := range h.ListGates(h.now) {
+		require.False(t, gate.AllowsRetiredRoutes)
+	}
+}
+
+func TestEmergencyDrainsARetiredKeyThatPrecedesTheHistory(t *testing.T) {
+	h := newHarness(t)
+	retiredSKI := h.leaveRetiredRoutes()
+	for range testPolicy.HistoryLimit + 1 {
+		h.checkPhase(h.startRequest(api.RolloverRequest{}), api.PhaseDone)
+	}
+	require.NotNil(t, h.UpdateRecord(api.LeaseID{Counter: h.lastID}, 1).FindKey(retiredSKI), "a successor needs the key")
+	h.restartFrom(h.copyDisk())
+	h.heldSKI = retiredSKI
+	id := h.startRequest(api.RolloverRequest{Emergency: true})
+	h.runFor(10*time.Second, time.Second)
+	h.checkPhase(id, api.PhaseDrain)
+	h.runFor(testPolicy.Cycle.RetiredKeyTimeout(), time.Minute)
+	require.Nil(t, h.FindKey(retiredSKI))
+}
+
+// An emergency's purge waits for the same failed routers.
+func TestScheduledDrainSkipsFailedRoutersWhileAnEarlierEmergencyPurges(t *testing.T) {
+	h := newHarness(t)
+	h.blockedPhase, h.Policy.SkipsHungRouters = api.PhasePurge, true
+	emergencyID := h.startRequest(api.RolloverRequest{Emergency: true})
+	h.heldSKI = h.router.SigningSKI
+	h.checkPhase(h.startRequest(api.RolloverRequest{}), api.PhaseDrain)
+	h.checkPhase(emergencyID, api.PhasePurge)
+	require.True(t, h.buildDrainQuery(h.findDrainingRollover(h.FindKey(h.heldSKI)), h.FindKey(h.heldSKI), h.now).AllowsRetiredRoutes)
+}

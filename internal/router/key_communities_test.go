@@ -1,0 +1,97 @@
+package router
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/rtr"
+)
+
+// announceWithKeyCommunity sends the route with the given number unsigned.
+func (p *testPeer) announceWithKeyCommunity(number int, key *testKey) {
+	attributes := bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, p.asn, 1), PathKeys: bgpsec.AppendPathKey(nil, key.getID())}
+	encoding := bgp.Encoding{FourByteASN: true, KeyCommunities: true}
+	message, _ := bgp.AppendAnnouncements(nil, encoding, &attributes, p.routerID, []bgp.Prefix{makePrefix(number)})
+	p.sendAndWait(message)
+}
+
+func (p *testPeer) waitForKeyCommunities(number int, keys ...*testKey) {
+	p.t.Helper()
+	var expected []model.KeyID
+	for _, key := range keys {
+		expected = append(expected, key.getID().Abbreviate())
+	}
+	waitForValue(p.t, "whether the route is announced, and its key communities", fmt.Sprint(true, expected), func() string {
+		route := p.getRoute(number)
+		return fmt.Sprint(route.message != "", route.pathKeys)
+	})
+}
+
+func TestLegacyPeerGetsKeyCommunitiesOnlyDuringAnOutage(t *testing.T) {
+	h := newHarness(t, 2*time.Second)
+	upstream, _, legacy := h.startFabric()
+	newKey := newTestKey(t, originASN)
+	h.publishKeys(h.originKey, newKey, h.upstreamKey, h.key)
+	for _, key := range []*testKey{h.originKey, newKey} {
+		upstream.announceRoutes(0, 1, key, h.upstreamKey)
+		legacy.waitForKeyCommunities(0, h.upstreamKey, key)
+	}
+	upstream.announceWithKeyCommunity(1, h.originKey)
+	legacy.waitForKeyCommunities(1, h.originKey)
+
+	// This route fits in a message only without its key community.
+	attributes := bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, upstream.asn, 1), PathKeys: bgpsec.AppendPathKey(nil, newKey.getID()),
+		Transitive: bgp.ReplaceCommunityValues(nil, 4, make([]byte, bgp.MaxMessageLength-68))}
+	message, fits := bgp.AppendAnnouncements(nil, bgp.Encoding{FourByteASN: true, KeyCommunities: true}, &attributes, upstream.routerID,
+		[]bgp.Prefix{makePrefix(2)})
+	assert.True(t, fits)
+	upstream.sendAndWait(message)
+	legacy.waitForKeyCommunities(2)
+
+	waitForValue(t, "routes with key communities", 0, func() int {
+		h.publishKeys(h.originKey, newKey, h.upstreamKey, h.key)
+		return legacy.countRoutesWithPathKeys()
+	})
+	assert.Zero(t, readField(legacy, &legacy.withdrawalCount))
+}
+
+func TestKeyCommunityRejectsOnlyAnUnscheduledRevocationAndHoldsNoDrain(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	upstream, _, legacy := h.startFabric()
+	retiredKey := newTestKey(t, originASN)
+	h.publishKeys(h.originKey, retiredKey, h.upstreamKey, h.key)
+	for number, key := range []*testKey{h.originKey, retiredKey, newTestKey(t, originASN)} {
+		upstream.announceWithKeyCommunity(number, key)
+		legacy.waitForKeyCommunities(number)
+	}
+	assert.Zero(t, getJSON[api.KeyUsage](h, api.PathKeyUsage+"?ski="+h.originKey.ski.String()).DependentRouteCount)
+
+	h.retiredKeys = []rtr.RetiredKey{{KeyID: retiredKey.getID(), RevokedAt: time.Now().Add(-24 * time.Hour)}}
+	h.publishKeys(h.upstreamKey, h.key)
+	upstream.announceWithKeyCommunity(3, h.originKey)
+	upstream.announceWithKeyCommunity(4, retiredKey)
+	h.waitForReceived(api.ReceivedCounts{Unsigned: 3, Invalid: 2})
+	legacy.waitForRoutes(3, nil)
+	assert.Empty(t, legacy.getRoute(0).message)
+}
+
+func TestKeyCommunitiesStartBeforeTheViewIsStaleAndEndOnlyWithARecentRead(t *testing.T) {
+	for _, test := range []struct {
+		age                 time.Duration
+		wasNeeded, isNeeded bool
+	}{{14 * time.Minute, false, false}, {15 * time.Minute, false, true}, {6 * time.Minute, true, true}, {4 * time.Minute, true, false}} {
+		snapshot := validationSnapshot{cycle: model.Cycle(10 * time.Minute), view: &view.View{ReadAt: clock.Now() - test.age}}
+		isNeeded, delay := snapshot.needsKeyCommunities(test.wasNeeded)
+		assert.Equal(t, test.isNeeded, isNeeded, "%+v", test)
+		assert.True(t, isNeeded || test.age+delay <= 15*time.Minute, "%+v has the delay %v", test, delay)
+	}
+}

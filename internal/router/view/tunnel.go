@@ -1,0 +1,137 @@
+package view
+
+import (
+	"context"
+	"net"
+	"slices"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki/rtr"
+)
+
+// This file has the session that a router with only standard caches keeps with a Pathseal cache, through its CA.
+//
+// The configuration does not name that cache, so its data never becomes the view: it can neither add nor remove a key or a ROA.
+// It takes the router's reports, sends it probes, and confirms a key that a standard cache has withdrawn and announced again.
+
+// Tunnel provides the connections that the router's CA opens. cachetunnel.Endpoint documents the methods.
+type Tunnel interface {
+	Accept(context.Context) (net.Conn, error)
+	CloseConnection()
+}
+
+// tunnelSession is an rtr.Handler. Client.mutex protects probes.
+type tunnelSession struct {
+	owner     *Client
+	rtrClient *rtr.Client
+	probes    []api.Probe
+	// The remaining fields belong to the goroutine of run.
+	accept             func() (net.Conn, error)
+	isSynchronized     bool
+	appliedTrustUpdate []byte
+}
+
+func newTunnelSession(owner *Client) *tunnelSession {
+	s := &tunnelSession{owner: owner}
+	s.rtrClient = rtr.NewClient(rtr.ClientOptions{Credentials: owner.options.Credentials, Cycle: owner.options.Cycle, Handler: s,
+		DialRelay: func() (net.Conn, error) { return s.accept() }})
+	s.rtrClient.SetDirectTimeout(true)
+	return s
+}
+
+func (s *tunnelSession) run(ctx context.Context) {
+	s.accept = func() (net.Conn, error) { return s.owner.options.Tunnel.Accept(ctx) }
+	if s.owner.options.Credentials != nil {
+		s.rtrClient.Run(ctx)
+	}
+}
+
+// NeedsTunnel reports whether the router validates paths and has only standard caches.
+func (c *Client) NeedsTunnel() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.needsTunnel()
+}
+
+func (c *Client) needsTunnel() bool { return c.options.NeedsKeys && !c.selector.hasAttestedSource() }
+
+// VerifyAttestation implements rtr.Handler.
+func (s *tunnelSession) VerifyAttestation(attestation model.Attestation) error {
+	return s.owner.verifier.verifyAttestation(attestation)
+}
+
+// HandleUpdate implements rtr.Handler.
+func (s *tunnelSession) HandleUpdate(update *rtr.Update) {
+	c := s.owner
+	if !s.isSynchronized {
+		c.options.Logger.Info("cache tunnel synchronized", "cache", s.rtrClient.GetServer())
+	}
+	s.isSynchronized = true
+	c.mutex.Lock()
+	update.ROAs = c.selector.findEqualROAs(update.ROAs)
+	c.selector.setConfirmation(update, ReadClocks())
+	c.updateView()
+	isCurrent := c.needsTunnel() && clock.Now()-update.ReadAt < c.selector.cycle.MaxExpectedViewAge()
+	c.mutex.Unlock()
+	s.appliedTrustUpdate = c.applyTrustUpdate(update, s.appliedTrustUpdate, s.rtrClient.GetServer().String())
+	if !isCurrent {
+		c.options.Tunnel.CloseConnection() // A cache that does not reach the repository forwards no report. The CA chooses again.
+	}
+}
+
+// HandleProbes implements rtr.Handler.
+func (s *tunnelSession) HandleProbes(probes []api.Probe) {
+	s.owner.mutex.Lock()
+	defer s.owner.mutex.Unlock()
+	s.probes = probes
+	s.owner.updateProbes()
+}
+
+// HandleError implements rtr.Handler.
+func (s *tunnelSession) HandleError(err error, connected bool) {
+	if s.isSynchronized {
+		s.owner.options.Logger.Warn("cache tunnel failed", "cache", s.rtrClient.GetServer(), "error", err)
+	}
+	s.isSynchronized = false
+	if connected {
+		s.owner.options.Tunnel.CloseConnection() // The cache has no data.
+	}
+	s.HandleProbes(nil)
+}
+
+// setConfirmation must be followed by updateView.
+func (s *selector) setConfirmation(update *rtr.Update, now Instant) {
+	if !update.Extended || update.Version < minConfirmingVersion {
+		return
+	}
+	for _, candidate := range s.sources {
+		candidate.confirmation = update
+	}
+	if s.withholdsKeys() {
+		s.adoptSource(s.selected, now)
+	}
+}
+
+// minConfirmingVersion is the RTR version of a cache that has the revocation records. One of release 0.3.0 may list a revoked key.
+const minConfirmingVersion = 2
+
+// withholdsKeys reports whether the view lacks keys that its standard cache lists.
+func (s *selector) withholdsKeys() bool {
+	return s.view != nil && !s.view.Attested && !s.view.Expired && !s.isOrphaned() && s.selected.update == s.adopted &&
+		len(s.view.Keys) < len(s.adopted.Keys)
+}
+
+// awaitsConfirmation reports whether a later read of the repository could restore a key.
+func (s *selector) awaitsConfirmation() bool {
+	return s.withholdsKeys() && (s.selected.confirmation == nil || s.selected.confirmation.ReadAt < s.selected.keysSince)
+}
+
+// isConfirmed reports whether the repository had the withdrawn key, unrevoked, after this standard cache delivered its current keys.
+// A recovery can lose a revocation, so the epoch must be that of the withdrawal, if that is known.
+func (h *standardHistory) isConfirmed(entry withdrawal) bool {
+	update := h.confirmation
+	return update != nil && update.ReadAt >= max(h.keysSince, entry.observedAt) && (&View{Keys: update.Keys}).hasKey(entry.KeyID) &&
+		!slices.Contains(update.DegradedASNs, entry.ASN) && (entry.Epoch == 0 || entry.Epoch == update.Attestation.Position.Epoch)
+}
