@@ -150,7 +150,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [baseline](baseline.md) | The first complete version is the reference for tuning | Its storm took 148 s on 16 hosts, and v0.1.0's 11 s |
 | [federation-runs](federation-runs.md) | Run 1,700 routers at full size; balance hosts by signed routes | The worst key's emergency: 24.3 s to 13.5 s |
 | [drain-scope](drain-scope.md) | A wave waits only for routers that may have the key | Later failures no longer hold a drain; a session reset no longer ends one |
-| [failed-routers](failed-routers.md) | With `skip_hung_routers`, a scheduled drain skips routers that answer nobody, and leaves their routes retired | A second behind a hung transit router, instead of two minutes |
+| [failed-routers](failed-routers.md) | A scheduled drain that skipped routers which answer nobody; removed, because it lost routes | A second behind a hung transit router, instead of two minutes |
 | [where-the-time-goes](where-the-time-goes.md) | `bench timeline` splits a rollover at full size by phase, machine and resource | The tables, beside the hardware's limits |
 | [continental](continental.md) | Lightweight members against real replicas on one machine; the full preset on 67 | 9,138 processes converge in 181 s; one large island holds most gates |
 | [figures-v0.1.0](figures-v0.1.0.md), with [its plot](scale-v0.1.0.svg) | Keep that release's published figures | The reference for v0.2.0's targets |

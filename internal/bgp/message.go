@@ -40,7 +40,6 @@ const (
 	safiMarker          = 241
 	safiAcknowledgement = 242
 	safiExtension       = 243
-	safiHeartbeat       = 244
 )
 
 // Message is one BGP message without its header.

@@ -216,7 +216,6 @@ func (s *Session) splitBuffer() error {
 				input.markerCount++
 			case s.hasMarkers && safi == safiAcknowledgement:
 				s.output.recordAcknowledgement(getRoundTripTimes(s.socket))
-			case s.Features.Has(FeatureRelay) && safi == safiHeartbeat:
 			case s.Features != 0 && safi == safiExtension:
 				buffer.messages = append(buffer.messages, parseExtension(message.Body))
 			default:

@@ -57,9 +57,6 @@ type Config struct {
 	// SilenceTimeout must be at least the federation's longest `hold_time` plus `restart_time`. A gate skips a router that has been silent
 	// for this long and for two cycles.
 	SilenceTimeout config.Duration `toml:"silence_timeout,omitempty"`
-	// SkipHungRouters lets a scheduled drain end beside routers that are hung, partitioned or restarting, which saves up to 3.5 minutes.
-	// It is off because routes are lost if the re-signs behind such a router take over 15 minutes. Turn it on in a large island without BFD.
-	SkipHungRouters bool `toml:"skip_hung_routers,omitempty"` // See journal/failed-routers.md.
 	// ROAFile lists further ROAs, one `PREFIX [MAX_LENGTH [ORIGIN_ASN]]` per line.
 	ROAFile config.Path `toml:"roa_file,omitempty"`
 	// ROAs authorizes an origin for one prefix.

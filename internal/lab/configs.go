@@ -80,7 +80,6 @@ func (p *plan) buildCAConfig(node *inventory.Node, common daemon.Common) *ca.Con
 	}
 	settings.KeyLifetime = config.Duration(p.options.KeyLifetime)
 	settings.SilenceTimeout = p.inventory.HoldTime + p.inventory.RestartTime
-	settings.SkipHungRouters = p.inventory.SkipHungRouters
 	settings.ROAFile = referToLabFile(getNetworkFile(node.ASN, roaFileName))
 	settings.Routers, settings.ASPAs = p.listRouterConfigs(node), p.listASPAConfigs(node.ASN)
 	return settings

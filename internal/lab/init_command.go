@@ -25,9 +25,6 @@ func initWithExecutable(ctx context.Context, executable, directory string, optio
 	if options.Scale != nil {
 		arguments = append(arguments, fmt.Sprint("--scale=", *options.Scale))
 	}
-	if options.SkipHungRouters {
-		arguments = append(arguments, "--skip-hung-routers")
-	}
 	if options.BFD {
 		arguments = append(arguments, "--bfd")
 	}

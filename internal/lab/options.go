@@ -72,8 +72,6 @@ type InitOptions struct {
 	Direct bool
 	// BFD runs BFD on every BGP link, through the proxies.
 	BFD bool
-	// SkipHungRouters turns that setting on at every member's CA.
-	SkipHungRouters bool
 	// Lightweight leaves out the legacy routers, and makes the nodes of all but two networks lightweight: see inventory.Node.
 	Lightweight bool
 }
@@ -150,7 +148,7 @@ func (p *plan) chooseSettings() {
 		minHoldTime, p.connectRetry = 6*time.Second, 250*time.Millisecond
 	}
 	holdTime := cmp.Or(options.HoldTime, min(max(options.Cycle/20*3, minHoldTime), 90*time.Second)).Round(time.Second)
-	m.HoldTime, m.SkipHungRouters = config.Duration(holdTime), options.SkipHungRouters
+	m.HoldTime = config.Duration(holdTime)
 	m.RestartTime = config.Duration(max(min(options.Cycle/5, 120*time.Second), holdTime).Round(time.Second))
 
 	signingRouterCount := 0

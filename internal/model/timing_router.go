@@ -65,9 +65,3 @@ func (c Cycle) DrainProgressInterval() time.Duration {
 // The rest of FreshnessLimit is for the withdrawals to propagate, or for a legacy peer to drop the routes of a router that fails
 // just before. See MaxHoldTime, and journal/bugs/skipped-router-drops-routes-on-return.md for why it is the same at every router.
 func (c Cycle) RetiredKeyTimeout() time.Duration { return c.FreshnessLimit() * 3 / 4 }
-
-// AllowsRetiredRoutes reports whether the routes of a failed peer end within half of RetiredKeyTimeout: after the hold time and
-// a keepalive interval, one restart time to reconnect, and one to begin its table. The other half is for a peer that resumes.
-func (c Cycle) AllowsRetiredRoutes(holdTime, restartTime time.Duration) bool {
-	return holdTime > 0 && holdTime*4/3+2*restartTime <= c.RetiredKeyTimeout()/2
-}

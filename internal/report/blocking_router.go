@@ -46,10 +46,6 @@ func (e *gateEvaluation) describeRouter(v *vertex) api.BlockingRouter {
 	switch current := e.getPresence(v); {
 	case current == presenceExempt:
 		blockingRouter = newBlockingRouter(v.record.id, api.CauseExempt, "the federation has exempted it from the gates")
-	case e.hasFailed(v):
-		blockingRouter = newBlockingRouter(v.record.id, api.CauseUnreachable, "does not answer, and no responsive BGP session leads to it")
-	case e.remainders[v] != nil:
-		blockingRouter = newBlockingRouter(v.record.id, api.CauseRemainder, "its remaining re-signs wait for a failed or restarting router")
 	case !v.hasReported || current != presenceReporting:
 		blockingRouter = e.describeSilence(v.record, e.now.Sub(v.lastReportAt), e.now)
 		if e.query.Silent != api.SilentAwaited && !e.isSkipped(groupKey{presence: current, isStale: v.hasReported && !v.report.Fresh}) {

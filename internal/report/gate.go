@@ -43,12 +43,6 @@ type gateEvaluation struct {
 	number     uint64
 	// awaited holds the routers whose answers the gate needs.
 	awaited routerSet
-	// skipsFailedRouters means that query.AllowsRetiredRoutes applies. remainders is then the result of findExplainedRemainders.
-	skipsFailedRouters bool
-	signerReachability reachability
-	remainders         map[*vertex]*api.Remainder
-	// earlier is what the earlier probe rounds leave to this one.
-	earlier probeRoundScope
 	// nameLimit bounds each list of routers in the evidence. With 0, only api.GateEvidence.IsOpen is exact.
 	nameLimit int
 	evidence  api.GateEvidence
@@ -77,17 +71,15 @@ func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, name
 		e.evidence.TunnelWait = max(a.startedAt.Add(a.cycle.FreshnessLimit()).Sub(now), 0)
 	}
 	if !e.hasKnownSessions() {
-		e.skipsFailedRouters = e.skipsFailedRouters && query.Probe.ProbeRound == 0
 		e.addIndexes(indexes)
 		isPreviousProbeRoundComplete := e.registered == nil || !query.IsPreviousProbeRoundPartial
 		e.evidence.Quiescent = e.evidence.Quiescent && e.evidence.BlockingRouterCount == 0 && isPreviousProbeRoundComplete
 		return e.evidence
 	}
 	e.evidence.AllowsPartialProbeRound = true
-	e.loadProbeRound(indexes)
-	e.evidence.HasReleasedRouters = e.earlier.awaited != nil
+	e.evidence.HasReleasedRouters = e.registered.probeRoundScope.awaited != nil
 	unscoped := e
-	e.awaited = e.earlier.awaited
+	e.awaited = e.registered.probeRoundScope.awaited
 	e.addIndexes(indexes)
 	e.evidence.Quiescent = e.evidence.BlockingRouterCount == 0 && e.isLastProbeRound(indexes)
 	if e.evidence.BlockingRouterCount == 0 && !e.evidence.Quiescent && e.awaited != nil &&
@@ -119,10 +111,6 @@ func (e *gateEvaluation) appendIndexes(indexes []*routerIndex, covered scope) []
 			}
 		}
 		return append(indexes, e.indexMembers(e.federation))
-	}
-	if e.query.AllowsRetiredRoutes {
-		e.signerReachability = e.findSignerReachability(covered)
-		e.skipsFailedRouters = e.signerReachability != reachabilityLost
 	}
 	awaitsSilent := e.query.Silent == api.SilentAwaited
 	signer := e.findEnrolledVertex(covered.signer)
@@ -177,13 +165,8 @@ func (e *gateEvaluation) addIndex(index *routerIndex) {
 	evidence.NetworkCount += index.counts.NetworkCount
 	evidence.ReportedNetworkCount += index.counts.ReportedNetworkCount
 	for _, group := range index.groups {
-		if group.reachability == reachabilityKilled && e.skipsFailedRouters {
-			continue
-		}
 		previousCount := evidence.BlockingRouterCount
-		if e.query.Probe.ProbeRound != 0 && e.isBehindFailure(group.reachability) {
-			e.addRoutersBehindFailure(group)
-		} else if e.query.Probe.ProbeRound != 0 {
+		if e.query.Probe.ProbeRound != 0 {
 			e.addAnswers(group)
 		} else if !group.hasStandardView { // Such a router makes its island's extent unknown, so it gets the fixed wait.
 			e.addViews(group)
@@ -205,8 +188,6 @@ func (e *gateEvaluation) addIndex(index *routerIndex) {
 func (e *gateEvaluation) isSkipped(key groupKey) bool {
 	switch {
 	case key.presence == presenceExempt:
-		return true
-	case e.isBehindFailure(key.reachability):
 		return true
 	case e.query.Silent == api.SilentAwaited:
 		return false
@@ -275,10 +256,6 @@ func (e *gateEvaluation) addAnswers(group *routerGroup) {
 			if e.awaited.containsRouter(v) {
 				totals.sentCount -= v.getDetails().SentCount
 			}
-		}
-		if e.remainders[v] != nil {
-			e.skipFailedRouter(v)
-			continue
 		}
 		if answer.RouteCount == 0 {
 			isQuiescent = isQuiescent && answer.Quiescent

@@ -46,7 +46,6 @@ type modelLink struct {
 type modelSession struct {
 	link      *modelLink
 	hasFailed bool
-	failedAt  time.Time
 	// isVisible means that an end has reported the session, and that the report has had time to arrive.
 	isVisible bool
 }
@@ -80,11 +79,9 @@ type modelRouter struct {
 	firstCounts   map[uint64]int
 	lastReport    api.RouterReport
 	cache         *modelCache
-	// firstRemainders holds activityCount and the number of routes under the old key at each probe round's first remainder.
-	firstRemainders map[uint64][2]int
 	// pausedAt is zero while the router runs, and deferred holds what it does when it resumes.
-	pausedAt, resumedAt time.Time
-	deferred            []func()
+	pausedAt time.Time
+	deferred []func()
 	// wasInIsland means that sessions have linked it to the signer at some time since the switch.
 	wasInIsland bool
 }
@@ -147,11 +144,8 @@ func (m *fabricModel) failLink(link *modelLink, drawNotice func() (isGraceful bo
 	if session == nil || session.hasFailed {
 		return
 	}
-	session.hasFailed, session.failedAt = true, m.now
+	session.hasFailed = true
 	for _, end := range link.ends {
-		if m.hasHangs {
-			m.schedule(modelDetectionDelay, func() { m.sendReport(end.router, false) })
-		}
 		isGraceful, delay := drawNotice()
 		m.scheduleOn(end.router, cmp.Or(m.failureDelay, delay), func() {
 			if end.session == session {
@@ -200,10 +194,7 @@ func (m *fabricModel) stopRouter(router *modelRouter) {
 		*end = modelEnd{router: router, peer: end.peer}
 	}
 	router.probes, router.activityCount, router.isPinned, router.firstCounts = nil, 0, false, map[uint64]int{}
-	router.firstRemainders, router.deferred = map[uint64][2]int{}, nil
-	if router.isPaused() {
-		router.pausedAt, router.resumedAt = time.Time{}, m.now
-	}
+	router.pausedAt, router.deferred = time.Time{}, nil
 }
 
 func (m *fabricModel) startRouter(router *modelRouter) {
@@ -323,7 +314,7 @@ func (m *fabricModel) answerProbe(router *modelRouter, probe api.Probe) (answer 
 }
 
 func (m *fabricModel) buildReport(router *modelRouter) api.RouterReport {
-	details := &api.RouterDetails{AllowsRetiredRoutes: true}
+	details := &api.RouterDetails{}
 	report := api.RouterReport{
 		ASN: router.id.asn, Router: router.id.name, Incarnation: router.incarnation, Fresh: true, Details: details,
 		Position: model.Position{Epoch: testPosition.Epoch, Serial: 1},
@@ -332,13 +323,7 @@ func (m *fabricModel) buildReport(router *modelRouter) api.RouterReport {
 		report.Position = testPosition
 	}
 	for _, probe := range router.probes {
-		answer, isReady := m.answerProbe(router, probe)
-		if probe.AllowsRetiredRoutes && (!isReady || answer.RouteCount > 0) {
-			if remainder, hasRemainder := m.findRemainder(router, probe); hasRemainder {
-				details.Remainders, answer.RouteCount, isReady = append(details.Remainders, remainder), max(answer.RouteCount, 1), true
-			}
-		}
-		if isReady {
+		if answer, isReady := m.answerProbe(router, probe); isReady {
 			report.Answers = append(report.Answers, answer)
 		}
 	}
@@ -346,9 +331,6 @@ func (m *fabricModel) buildReport(router *modelRouter) api.RouterReport {
 		switch id := end.peer.router.getReporterID(); {
 		case end.session != nil:
 			details.PeerIDs, details.RelayFlags = append(details.PeerIDs, id), append(details.RelayFlags, 1)
-			if m.isUnresponsive(end) {
-				details.UnresponsivePeerIDs = append(details.UnresponsivePeerIDs, id)
-			}
 		case end.isRetaining:
 			details.RetainedPeerIDs = append(details.RetainedPeerIDs, id)
 		case m.now.Sub(end.endedAt) < modelCycle.SessionLinger():

@@ -27,16 +27,15 @@ const modelMessageDelay = 200 * time.Millisecond
 
 // TestIslandGatesOnModel runs the real aggregator, probe feed and summaries through a rollover, while sessions and routers fail
 // and return, reports are late, routers and caches are cut off, and the leader changes.
-// See checkSwitch, checkRevocation and checkRetiredRoutes for the invariants.
+// See checkSwitch and checkRevocation for the invariants.
 func TestIslandGatesOnModel(t *testing.T) {
-	t.Run("strict", func(t *testing.T) { checkGatesOnModel(t, false) })
-	t.Run("scheduled with hangs", func(t *testing.T) { checkGatesOnModel(t, true) })
+	t.Run("without hangs", func(t *testing.T) { checkGatesOnModel(t, false) })
 }
 
-func checkGatesOnModel(t *testing.T, allowsRetiredRoutes bool) {
+func checkGatesOnModel(t *testing.T, hasHangs bool) {
 	var completeCount, strictCount int
 	forEachSeed(t, func(m *fabricModel) {
-		m.allowsRetiredRoutes, m.hasHangs = allowsRetiredRoutes, allowsRetiredRoutes
+		m.hasHangs = hasHangs
 		m.createFabric(3+m.random.IntN(*modelRouterCount-2), m.random.IntN(4) == 0)
 		for range m.random.IntN(14) {
 			delay := m.drawDuration(m.faultPeriod)
@@ -49,11 +48,6 @@ func checkGatesOnModel(t *testing.T, allowsRetiredRoutes bool) {
 		completeCount += m.completeCount
 		strictCount += m.strictCount
 	})
-	if allowsRetiredRoutes {
-		t.Logf("checked %d drains, %d of them with retired routes", completeCount, strictCount)
-		require.Greater(t, strictCount, int(*modelScheduleCount/10))
-		return
-	}
 	t.Logf("checked %d complete drains, %d of them for doomed routes too", completeCount, strictCount)
 	require.Greater(t, strictCount, int(*modelScheduleCount/4))
 }
@@ -163,8 +157,8 @@ type fabricModel struct {
 	maxUpdateDelay, requestDelay, faultPeriod time.Duration
 	// failureDelay, unless it is 0, is when both ends notice the failure of a session.
 	failureDelay time.Duration
-	// hasHangs adds that fault, and the reports of unresponsive peers. With hasBFD, a router stops only with its host.
-	hasHangs, hasBFD, allowsRetiredRoutes bool
+	// hasHangs adds that fault. With hasBFD, a router stops only with its host.
+	hasHangs, hasBFD bool
 
 	routers   []*modelRouter
 	links     []*modelLink
@@ -234,7 +228,6 @@ func (m *fabricModel) createFabric(routerCount int, hasForeignRouter bool) {
 func (m *fabricModel) addRouter() *modelRouter {
 	index := len(m.routers)
 	router := &modelRouter{id: routerID{testASN + uint32(index), fmt.Sprint("r", index)}, firstCounts: map[uint64]int{}}
-	router.firstRemainders = map[uint64][2]int{}
 	router.cache = &modelCache{identity: identity.Identity{ASN: router.id.asn}}
 	m.routers = append(m.routers, router)
 	m.sendMessage(func() { m.sendReport(router, true) })
@@ -451,7 +444,6 @@ func (m *fabricModel) queryGate() {
 	if !m.switchedAt.IsZero() {
 		query, phaseStart = api.GateQuery{Router: "r0", Probe: m.probe, IsPreviousProbeRoundPartial: m.isPreviousProbeRoundPartial}, m.switchedAt
 	}
-	query.AllowsRetiredRoutes = m.allowsRetiredRoutes && !m.switchedAt.IsZero()
 	query.NeedsKnownExtent = (m.switchedAt.IsZero() || m.probe.PreviousProbeRound != 0) && m.now.Sub(phaseStart) < modelCycle.FreshnessLimit()
 	m.leader.SetProbes(testASN, []api.GateQuery{query}, m.now, m.now.Add(time.Hour))
 	evidence := m.leader.EvaluateGate(testASN, query, m.now)
@@ -469,10 +461,7 @@ func (m *fabricModel) queryGate() {
 		m.advertiseRoute(m.routers[0])
 	case evidence.Quiescent:
 		m.isRevoked = true
-		if m.allowsRetiredRoutes && (evidence.LeavesRetiredRoutes || evidence.NonReportingCount+evidence.SkippedCount == 0) {
-			m.check(evidence.NonReportingCount == 0, "a drain of unknown extent has skipped a failed router")
-			m.checkRetiredRoutes()
-		} else if evidence.NonReportingCount+evidence.SkippedCount == 0 {
+		if evidence.NonReportingCount+evidence.SkippedCount == 0 {
 			m.checkRevocation()
 		} else {
 			m.check(m.now.Sub(m.switchedAt) >= modelCycle.FreshnessLimit(), "an unconfirmed drain ended before the fixed wait")

@@ -35,22 +35,6 @@ type probeRoundScope struct {
 	awaited routerSet
 	// unverified holds those that may have sent it even if they answer as quiescent, because an earlier answer was missing.
 	unverified routerSet
-	// leavesRetiredRoutes means that the sets omit failed routers, or those behind them.
-	leavesRetiredRoutes bool
-}
-
-// loadProbeRound starts from a first probe round if the gate may no longer skip the routers that earlier ones have.
-func (e *gateEvaluation) loadProbeRound(indexes []*routerIndex) {
-	if e.skipsFailedRouters || !e.registered.probeRoundScope.leavesRetiredRoutes {
-		e.earlier = e.registered.probeRoundScope
-	}
-	if e.skipsFailedRouters {
-		e.remainders, e.evidence.LeavesRetiredRoutes = e.findExplainedRemainders(indexes), e.earlier.leavesRetiredRoutes
-	}
-}
-
-func (e *gateEvaluation) isAwaited(v *vertex) bool {
-	return e.earlier.awaited.containsRouter(v) && !e.hasFailed(v)
 }
 
 // addJoiner adds a router that no earlier probe round has addressed.
@@ -87,7 +71,7 @@ func (e *gateEvaluation) forEachUnverifiedRouter(indexes []*routerIndex, visit f
 			visitUnlessSkipped(v, v.record.memberSnapshotNumber >= e.registered.snapshotNumber)
 		}
 	}
-	for record := range e.earlier.unverified {
+	for record := range e.registered.probeRoundScope.unverified {
 		if v := e.byID[record.reporterID]; v != nil && v.getAnswer(e.query.Probe, e.number).RouteCount != unansweredRouteCount {
 			visitUnlessSkipped(v, true)
 		}
@@ -96,15 +80,16 @@ func (e *gateEvaluation) forEachUnverifiedRouter(indexes []*routerIndex, visit f
 
 // mayHaveSentKey reports whether v may have sent the key since the start of the previous probe round.
 func (e *gateEvaluation) mayHaveSentKey(v *vertex, answer api.ProbeAnswer) bool {
-	return !answer.Quiescent || e.earlier.unverified.containsRouter(v)
+	return !answer.Quiescent || e.registered.probeRoundScope.unverified.containsRouter(v)
 }
 
 // isLastProbeRound reports whether a probe round without blocking routers leaves no router to wait for.
 func (e *gateEvaluation) isLastProbeRound(indexes []*routerIndex) bool {
-	isLast := e.earlier.unverified != nil
+	current := e.registered.probeRoundScope
+	isLast := current.unverified != nil
 	if isLast {
 		e.forEachUnverifiedRouter(indexes, func(v *vertex, isActive bool) {
-			if isActive && e.isAwaited(v) && e.mayHaveSentKey(v, e.getEffectiveAnswer(v)) {
+			if isActive && current.awaited.containsRouter(v) && e.mayHaveSentKey(v, v.getAnswer(e.query.Probe, e.number)) {
 				isLast = false
 			}
 		})
@@ -115,31 +100,18 @@ func (e *gateEvaluation) isLastProbeRound(indexes []*routerIndex) bool {
 // deriveProbeRoundScope returns the scope of the probe round that follows previous, whether or not all routers have answered that.
 func (s *snapshot) deriveProbeRoundScope(previous *registeredProbe) probeRoundScope {
 	e := gateEvaluation{snapshot: s, registered: previous, number: previous.number}
-	e.query = api.GateQuery{Router: previous.scope.signer.name, Probe: previous.Probe, AllowsRetiredRoutes: previous.AllowsRetiredRoutes}
+	e.query = api.GateQuery{Router: previous.scope.signer.name, Probe: previous.Probe}
 	indexes := e.appendIndexes(nil, previous.scope)
 	if !e.hasKnownSessions() {
 		return probeRoundScope{}
 	}
-	e.loadProbeRound(indexes)
-	current, next := e.earlier, probeRoundScope{routerSet{}, routerSet{}, e.earlier.leavesRetiredRoutes || len(e.remainders) > 0}
+	current, next := previous.probeRoundScope, probeRoundScope{routerSet{}, routerSet{}}
 	if current.unverified == nil {
 		next.awaited = nil
 	}
 	e.forEachUnverifiedRouter(indexes, func(v *vertex, isActive bool) {
-		answer := e.getEffectiveAnswer(v)
+		answer := v.getAnswer(previous.Probe, previous.number)
 		mayHaveSent := e.mayHaveSentKey(v, answer)
-		if e.hasFailed(v) && v.reachability == reachabilityKilled {
-			next.addJoiner(v)
-			return
-		} else if e.hasFailed(v) {
-			// If it resumes, it holds the drain only while it reports routes under the key.
-			next.leavesRetiredRoutes = next.leavesRetiredRoutes || answer.RouteCount != 0 && (v.role == roleMember || isActive)
-			next.unverified.addRouter(v)
-			return
-		}
-		if e.remainders[v] != nil { // Its suppliers may send re-signs, which a quiescent answer of zero does not exclude.
-			next.awaited.addRouter(v)
-		}
 		if next.awaited != nil && !current.awaited.containsRouter(v) && answer.RouteCount <= 0 {
 			if mayHaveSent { // That matters only once a peer may have sent it the key.
 				next.unverified.addRouter(v)

@@ -114,7 +114,7 @@ func (a *Aggregator) SetProbes(asn uint32, gates []api.GateQuery, now, expiresAt
 		}
 		a.refreshSnapshot(now)
 		probe := gate.Probe
-		probe.KeepsSignatures, probe.AllowsRetiredRoutes, probe.CountOnly = !gate.AllowsFallback, gate.AllowsRetiredRoutes, false
+		probe.KeepsSignatures, probe.CountOnly = !gate.AllowsFallback, false
 		registered := a.findProbe(asn, gate)
 		if registered == nil || registered.Probe != probe {
 			registered = a.registerProbeRound(previous, probe, routerID{asn, gate.Router}, now)

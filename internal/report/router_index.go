@@ -49,7 +49,6 @@ type groupKey struct {
 	isStale         bool
 	hasStandardView bool
 	degradedSet     unique.Handle[string]
-	reachability    reachability
 }
 
 // routerGroup indexes routers with one groupKey, so that those which hold a gate are a range of a sorted list.
@@ -112,7 +111,7 @@ func (s *snapshot) buildIndex(vertices []*vertex, isIncluded func(*vertex) bool)
 		if !isIncluded(v) {
 			continue
 		}
-		key := groupKey{s.getPresence(v), v.hasReported && !v.report.Fresh, v.getDetails().HasStandardView, v.degradedSet, v.reachability}
+		key := groupKey{s.getPresence(v), v.hasReported && !v.report.Fresh, v.getDetails().HasStandardView, v.degradedSet}
 		group := groups[key]
 		if group == nil {
 			group = &routerGroup{groupKey: key}

@@ -30,8 +30,6 @@ type session struct {
 	isRelay bool
 	// hasTimedOut means that the path to the peer has failed. See api.RouterDetails.TimedOutPeerIDs.
 	hasTimedOut bool
-	// unresponsiveAt is when the router first listed an established session in api.RouterDetails.UnresponsivePeerIDs, or zero.
-	unresponsiveAt time.Time
 	// claimedAt is when the router first reported the session as established.
 	claimedAt time.Time
 	// lastClaimedAt is when the router last reported as established a session that has ended since, and endedAt
@@ -64,8 +62,7 @@ func (s *routerState) getLastClaimTime(entry *session) time.Time {
 func haveSameSessions(x, y *api.RouterDetails) bool {
 	return slices.Equal(x.PeerIDs, y.PeerIDs) && slices.Equal(x.RelayFlags, y.RelayFlags) &&
 		slices.Equal(x.RetainedPeerIDs, y.RetainedPeerIDs) && slices.Equal(x.FormerPeerIDs, y.FormerPeerIDs) &&
-		slices.Equal(x.TimedOutPeerIDs, y.TimedOutPeerIDs) && slices.Equal(x.UnresponsivePeerIDs, y.UnresponsivePeerIDs) &&
-		x.AllowsRetiredRoutes == y.AllowsRetiredRoutes
+		slices.Equal(x.TimedOutPeerIDs, y.TimedOutPeerIDs)
 }
 
 // updateSessions follows a new report. It keeps for linger the sessions that a restart has made
@@ -113,11 +110,6 @@ func (s *routerState) updateSessions(previous *routerState, linger time.Duration
 	for _, id := range details.TimedOutPeerIDs {
 		if entry := findSession(s.sessions, id); entry != nil {
 			entry.hasTimedOut = entry.state == sessionEnded
-		}
-	}
-	for _, id := range details.UnresponsivePeerIDs {
-		if entry := findSession(s.sessions, id); entry != nil && entry.state == sessionEstablished {
-			entry.unresponsiveAt = cmp.Or(cmp.Or(findSession(previous.sessions, id), entry).unresponsiveAt, now)
 		}
 	}
 	if hasChanged {

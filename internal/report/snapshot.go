@@ -37,8 +37,6 @@ type island struct {
 	members, dormant *routerIndex
 	// degraded holds the awaitable routers without a role whose last report lists degraded networks.
 	degraded []*vertex
-	// hasStrictRouter means that one of its routers has not reported api.RouterDetails.AllowsRetiredRoutes.
-	hasStrictRouter bool
 	// nonMembers holds the enrolled vertices without roleMember.
 	nonMembers []*vertex
 	// origins holds its vertices by the ID that their island had in the previous snapshot. federationID stands for a new router.
@@ -142,7 +140,6 @@ func newSnapshot(t *topology) *snapshot {
 		owner := v.component.island
 		owner.vertices = append(owner.vertices, v)
 		owner.id = min(owner.id, v.record.reporterID)
-		owner.hasStrictRouter = owner.hasStrictRouter || !v.getDetails().AllowsRetiredRoutes
 		if v.role == roleMember {
 			v.record.memberSnapshotNumber = t.snapshotCount
 		} else if v.record.isEnrolled {

@@ -28,8 +28,6 @@ const (
 type SurveyRequest struct {
 	// Router is that of api.GateQuery.
 	Router string `json:"router,omitempty"`
-	// AllowsRetiredRoutes is that of api.GateQuery.
-	AllowsRetiredRoutes bool `json:"allows_retired_routes,omitempty"`
 	// ProbeRound is random. The probes of Keys take it and its successors.
 	ProbeRound uint64         `json:"wave"`
 	Keys       []model.KeyID  `json:"keys"`
@@ -102,7 +100,6 @@ func (a *Aggregator) collectSurvey(caller requester, request *SurveyRequest, now
 	purge := api.GateQuery{Position: model.Position{Epoch: math.MaxInt64}, FreshOnly: true}
 	survey.PurgeWait = a.collectEvidence(caller, purge, 0, now).SilentWait
 
-	query.AllowsRetiredRoutes = request.AllowsRetiredRoutes
 	e := gateEvaluation{snapshot: a.snapshot, caller: caller, query: query, nameLimit: maxNamedBlockingRouters}
 	survey.IsPending = e.isWarmingUp
 	meanRate := a.computeMeanRate()
@@ -126,11 +123,6 @@ func (e *gateEvaluation) surveyRouter(survey *api.Survey, v *vertex, probes []ap
 		routeCount += answer.RouteCount
 		hasAnswered = hasAnswered && answer.RouteCount != unansweredRouteCount
 		isStalled = isStalled || !answer.Quiescent
-	}
-	hasStandby := v.report.Position.Compare(e.query.Position) >= 0 && !e.caller.holdsAnyASN(v.report.DegradedASNs)
-	if !hasAnswered && hasStandby && e.isBehindFailure(v.reachability) {
-		survey.UncountedCount++
-		return
 	}
 	describe := e.describeRouter
 	isSilent := !v.hasReported || e.getPresence(v) != presenceReporting

@@ -45,8 +45,6 @@ type vertex struct {
 	isReset, hasTimedOut bool
 	hasForeignPeer       bool
 	role                 role
-	reachability         reachability
-	partition            partitionState
 	// claimants holds the reporting routers that list a session with it which it does not list.
 	claimants []*vertex
 	// cluster is nil for a responsive router.
@@ -110,7 +108,7 @@ func (a *Aggregator) buildTopology(now time.Time) *topology {
 		v := &t.vertices[index]
 		*v = vertex{routerState: record.routerState, record: record, componentParent: v, clusterParent: v, siteParent: v}
 		v.isExempt, v.isOverdue = t.isExempt(record.reporterID), a.isHeartbeatOverdue(now.Sub(record.lastReportAt))
-		v.partition.parent, t.byID[record.reporterID] = v, v
+		t.byID[record.reporterID] = v
 	}
 	for _, step := range []func(*vertex){
 		t.checkLiveness, t.addToSite, t.checkSite, t.checkForeignPeers, t.joinCluster, t.addToCluster, t.markPeers,
@@ -120,7 +118,6 @@ func (a *Aggregator) buildTopology(now time.Time) *topology {
 			step(&t.vertices[index])
 		}
 	}
-	t.assignReachability()
 	return t
 }
 
@@ -207,6 +204,7 @@ func (t *topology) checkSite(v *vertex) {
 	root := findRoot(v, getSiteParent)
 	v.isSuspect = v.isSuspect || root.confirmedAt.Before(root.lostAt)
 	v.isResponsive = v.isReporting() && !v.isSuspect
+	v.record.wasResponsive = v.isResponsive
 }
 
 // checkForeignPeers updates hasForeignPeer. Only a responsive router can lose it, or gain it by the state of a peer.

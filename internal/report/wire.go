@@ -54,7 +54,6 @@ const (
 	emergencyBit = 1 << iota
 	countOnlyBit
 	keepsSignaturesBit
-	allowsRetiredRoutesBit
 	probeBitLimit
 )
 
@@ -246,8 +245,11 @@ func areDetailsWithinLimits(details *api.RouterDetails) bool {
 	}
 	return longestName <= api.MaxReportedPeerNameLength && len(details.StalledPeers) <= api.MaxStalledPeerCount &&
 		min(details.RoutesPerSecond, details.QueuedCount) >= 0 && details.HoldTime >= 0 && len(details.RelayFlags) <= len(details.PeerIDs) &&
-		details.CountPeers() <= api.MaxReportedPeerCount && len(details.TimedOutPeerIDs) <= len(details.FormerPeerIDs) &&
-		len(details.UnresponsivePeerIDs) <= len(details.PeerIDs)
+		countPeers(details) <= api.MaxReportedPeerCount && len(details.TimedOutPeerIDs) <= len(details.FormerPeerIDs)
+}
+
+func countPeers(details *api.RouterDetails) int {
+	return len(details.PeerIDs) + len(details.RetainedPeerIDs) + len(details.FormerPeerIDs)
 }
 
 func appendProbe(packed []byte, probe api.Probe) []byte {
@@ -255,7 +257,7 @@ func appendProbe(packed []byte, probe api.Probe) []byte {
 	packed = binary.BigEndian.AppendUint64(packed, probe.PreviousProbeRound)
 	packed = binary.BigEndian.AppendUint32(packed, probe.Key.ASN)
 	var flags byte
-	for index, isSet := range [...]bool{probe.Emergency, probe.CountOnly, probe.KeepsSignatures, probe.AllowsRetiredRoutes} {
+	for index, isSet := range [...]bool{probe.Emergency, probe.CountOnly, probe.KeepsSignatures} {
 		if isSet {
 			flags |= 1 << index
 		}
@@ -270,7 +272,6 @@ func unpackProbe(record []byte) (probe api.Probe, isValid bool) {
 		PreviousProbeRound: binary.BigEndian.Uint64(record[8:]),
 		Key:                model.KeyID{ASN: binary.BigEndian.Uint32(record[16:]), SKI: model.SKI(record[20:])},
 		Emergency:          flags&emergencyBit != 0, CountOnly: flags&countOnlyBit != 0, KeepsSignatures: flags&keepsSignaturesBit != 0,
-		AllowsRetiredRoutes: flags&allowsRetiredRoutesBit != 0,
 	}, flags < probeBitLimit
 }
 
@@ -309,8 +310,7 @@ func unpackRecords[T any](field string, data []byte, recordSize int, unpack func
 func (r packedReport) computeSizeBound() int {
 	size := 480 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*(len(r.PackedAnswers)+len(r.PackedUnanswered)+len(r.PackedZeros))
 	if r.Details != nil {
-		size += (3+len(r.Details.StalledPeers))*(100+6*api.MaxReportedPeerNameLength) +
-			23*(r.Details.CountPeers()+len(r.Details.TimedOutPeerIDs)+len(r.Details.UnresponsivePeerIDs))
+		size += (3+len(r.Details.StalledPeers))*(100+6*api.MaxReportedPeerNameLength) + 23*(countPeers(r.Details)+len(r.Details.TimedOutPeerIDs))
 	}
 	return size
 }

@@ -75,10 +75,6 @@ type link struct {
 	relay       linkRelay
 	missingKeys *missingKeyExchange
 	round       roundState
-	// initialUpdateCount is the receiver's count before the session's first UPDATE.
-	initialUpdateCount uint64
-	// isUnresponsive is set by monitorPeers.
-	isUnresponsive atomic.Bool
 }
 
 func (r *router) newPeer(tx *rib.Tx, settings *PeerConfig) *peer {
@@ -248,7 +244,7 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 	r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) {
 		sender := r.egress.AddSender(tx, session, p.receiver.Source(), exportPolicy)
 		started = &link{peer: p, session: session, sender: sender, ended: make(chan struct{}),
-			relay: p.newLinkRelay(session), missingKeys: newMissingKeyExchange(), initialUpdateCount: p.receiver.GetUpdateCount()}
+			relay: p.newLinkRelay(session), missingKeys: newMissingKeyExchange()}
 		p.receiver.ExpectTable(session)
 		r.stations.AddSession(tx, &station.Session{
 			Session: session, ASN: p.config.ASN, Source: p.receiver.Source(), AwaitsTable: p.receiver.AwaitsEndOfRIB,

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
-	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/drain"
 )
@@ -21,8 +20,6 @@ type probeResponder struct {
 	probes, emergencyProbes, scheduledProbes []api.Probe
 	// emergencyAnswers and otherAnswers are those of the latest report.
 	emergencyAnswers, otherAnswers []api.ProbeAnswer
-	// remainders belong to otherAnswers.
-	remainders []api.Remainder
 }
 
 // answerProbes reports a changed verdict at once, and changed counts at the progress interval. During the
@@ -72,10 +69,6 @@ func (r *router) answerProbes(ctx context.Context) error {
 func (p *probeResponder) setProbes(probes []api.Probe) {
 	p.probes = probes
 	p.emergencyProbes, p.scheduledProbes = drain.SplitProbes(probes)
-	if slices.ContainsFunc(probes, func(probe api.Probe) bool { return probe.AllowsRetiredRoutes }) ||
-		len(p.router.viewClient.ListCountProbes()) > 0 {
-		notify.Send(p.router.signals.liveness)
-	}
 	p.router.orderResigns(probes)
 	// The end of a probe round needs no report of its own, so each probe round costs one.
 	rounds := map[uint64]bool{}
@@ -110,9 +103,6 @@ func (p *probeResponder) answerAll(ctx context.Context, isProgressDue bool) {
 		emergencyAnswers = p.tracker.AnswerProbes(ctx, p.emergencyProbes, time.Now())
 	}
 	answers := p.tracker.AnswerProbes(ctx, p.scheduledProbes, time.Now())
-	answers, remainders := p.tracker.AddRemainders(ctx, p.scheduledProbes, answers, time.Now())
-	hasOtherRemainders := !reflect.DeepEqual(remainders, p.remainders)
-	p.remainders = remainders
 	p.progress.SampleAnswers(p.probes, append(slices.Clip(answers), emergencyAnswers...), time.Now())
 	answers = append(answers, p.tracker.AnswerCountProbes(ctx, r.viewClient.ListCountProbes(), r.countUsableRoutes)...)
 	hasProgressed := false
@@ -122,8 +112,7 @@ func (p *probeResponder) answerAll(ctx context.Context, isProgressDue bool) {
 		hasProgressed = !slices.Equal(emergencyAnswers, p.emergencyAnswers) || !slices.Equal(answers, p.otherAnswers) ||
 			!reflect.DeepEqual(describeProgress(&p.progress), previous)
 	}
-	if hasProgressed || hasOtherRemainders ||
-		!drain.HaveSameVerdicts(emergencyAnswers, p.emergencyAnswers) || !drain.HaveSameVerdicts(answers, p.otherAnswers) {
+	if hasProgressed || !drain.HaveSameVerdicts(emergencyAnswers, p.emergencyAnswers) || !drain.HaveSameVerdicts(answers, p.otherAnswers) {
 		p.reportAnswers(emergencyAnswers, answers)
 	}
 }
@@ -134,6 +123,5 @@ func (p *probeResponder) reportAnswers(emergencyAnswers, otherAnswers []api.Prob
 	p.router.updateReport(func(report *api.RouterReport) {
 		report.Answers = append(slices.Clip(otherAnswers), emergencyAnswers...)
 		report.Details = describeProgress(&p.progress)
-		report.Details.Remainders = p.remainders
 	})
 }

@@ -42,11 +42,6 @@ func (r *router) completeDetails(progress *api.RouterDetails, startedAt time.Tim
 	details.SigningSKI, details.StartedAt = r.signing.getState().getSKI(), startedAt
 	details.HasStandardView = !r.viewClient.HasPathsealCache()
 	r.addSessions(&details)
-	for excessCount := details.CountPeers() - api.MaxReportedPeerCount; excessCount > 0 && len(details.Remainders) > 0; {
-		last := len(details.Remainders) - 1
-		excessCount -= details.Remainders[last].CountPeers()
-		details.Remainders = details.Remainders[:last]
-	}
 	details.StalledPeers = r.listStalledPeers()
 	return &details
 }

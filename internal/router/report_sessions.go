@@ -16,8 +16,6 @@ import (
 type endedSession struct {
 	reporterID uint64
 	isRelay    bool
-	// allowsRetiredRoutes is the result of router.allowsRetiredRoutes.
-	allowsRetiredRoutes bool
 	// hasTimedOut is that of api.RouterDetails.TimedOutPeerIDs.
 	hasTimedOut bool
 	// endedAt and peerEndsAt, until which the peer may not have noticed the end, are values of clock.Now.
@@ -35,10 +33,7 @@ func (l *link) describeEnd(previous *endedSession) *endedSession {
 		return previous
 	}
 	now := clock.Now()
-	ended := &endedSession{
-		l.session.Remote.ReporterID, l.session.Features.Has(bgp.FeatureRelay), l.peer.router.allowsRetiredRoutes(l.session),
-		l.hasPathFailed(), now, now,
-	}
+	ended := &endedSession{l.session.Remote.ReporterID, l.session.Features.Has(bgp.FeatureRelay), l.hasPathFailed(), now, now}
 	if l.session.HasHoldTimerExpired() {
 		// The peer's hold timer may have started a keepalive interval later, and it uses the session's routes until then.
 		ended.peerEndsAt += l.session.HoldTime / 3
@@ -60,27 +55,23 @@ func (r *router) addSessions(details *api.RouterDetails) {
 			isRetained[id] = false
 		}
 	}
-	isResponsive := map[uint64]bool{}
-	addEstablished := func(id uint64, hasRelay, isUnresponsive bool) {
+	addEstablished := func(id uint64, hasRelay bool) {
 		wasRelay, isListed := isRelay[id]
-		isRelay[id], isResponsive[id] = hasRelay && (wasRelay || !isListed), isResponsive[id] || !isUnresponsive
+		isRelay[id] = hasRelay && (wasRelay || !isListed)
 	}
-	details.AllowsRetiredRoutes = true
 	for _, p := range r.peers.listPeers() {
 		history := p.sessions.Load()
 		if current := history.link; current.carriesBGPsec() {
 			details.HoldTime = max(details.HoldTime, current.session.HoldTime)
-			addEstablished(current.session.Remote.ReporterID, current.session.Features.Has(bgp.FeatureRelay), current.isUnresponsive.Load())
-			details.AllowsRetiredRoutes = details.AllowsRetiredRoutes && r.allowsRetiredRoutes(current.session)
+			addEstablished(current.session.Remote.ReporterID, current.session.Features.Has(bgp.FeatureRelay))
 		}
 		if ended := history.lastBGPsec; ended != nil {
 			if history.link == nil && clock.Now() < ended.peerEndsAt {
-				addEstablished(ended.reporterID, ended.isRelay, ended.allowsRetiredRoutes)
+				addEstablished(ended.reporterID, ended.isRelay)
 			}
 			if isRetaining := p.receiver.IsRetaining(); isRetaining || r.isLingering(ended.endedAt) {
 				isRetained[ended.reporterID] = isRetained[ended.reporterID] || isRetaining
 				isClosed[ended.reporterID] = isClosed[ended.reporterID] || !ended.hasTimedOut
-				details.AllowsRetiredRoutes = details.AllowsRetiredRoutes && (ended.allowsRetiredRoutes || history.link != nil && !isRetaining)
 			}
 		}
 	}
@@ -93,9 +84,6 @@ func (r *router) addSessions(details *api.RouterDetails) {
 		details.PeerIDs, details.RelayFlags = append(details.PeerIDs, id), append(details.RelayFlags, 0)
 		if isRelay[id] {
 			details.RelayFlags[len(details.RelayFlags)-1] = 1
-		}
-		if isRelay[id] && !isResponsive[id] {
-			details.UnresponsivePeerIDs = append(details.UnresponsivePeerIDs, id)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(isRetained))[:min(len(isRetained), capacity-len(details.PeerIDs))] {

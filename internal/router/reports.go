@@ -152,34 +152,3 @@ func (s probedSession) ProbePeer(ctx context.Context) error { return s.link.sess
 func (s probedSession) WaitInputConsumed(ctx context.Context) error {
 	return s.link.waitInputConsumed(ctx)
 }
-
-func (s probedSession) GetPeerID() uint64 { return s.link.session.Remote.ReporterID }
-
-func (s probedSession) IsUnresponsive() bool { return s.link.isUnresponsive.Load() }
-
-// ListSuppliers implements drain.Router. A restarted peer supplies its retained routes once it sends its table, since no timer
-// then ends them while it makes progress. A pending route may be the re-sign of a usable one, and waits for no failed router.
-func (r probedRouter) ListSuppliers(probe api.Probe) (suppliers drain.Suppliers, areKnown bool) {
-	if probe.Key.ASN == r.config.ASN && r.signing.signer.HoldsKey(probe.Key.SKI) {
-		return suppliers, false
-	}
-	r.table.Read(func(tx *rib.ReadTx) {
-		unexplainedCount := tx.GetKeyUsage(probe.Key).UsableCount
-		for _, p := range r.peers.listPeers() {
-			source := p.receiver.Source()
-			count := tx.GetSourceKeyUsage(source, probe.Key).UsableCount
-			switch current := p.getLink(); {
-			case count == 0:
-			case p.receiver.IsRetaining() && (current == nil || p.receiver.GetUpdateCount() == current.initialUpdateCount):
-				suppliers.IsRetaining = true
-			case current.carriesBGPsec() && tx.GetCounts(source).States[model.RoutePending] == 0:
-				suppliers.PeerIDs = append(suppliers.PeerIDs, current.session.Remote.ReporterID)
-			default:
-				return
-			}
-			unexplainedCount -= count
-		}
-		areKnown = unexplainedCount == 0
-	})
-	return suppliers, areKnown
-}

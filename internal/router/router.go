@@ -43,13 +43,12 @@ import (
 )
 
 // signals wake the router's goroutines through notify.Send.
-type signals struct{ session, established, monitor, report, reported, drain, fallback, liveness chan struct{} }
+type signals struct{ session, established, monitor, report, reported, drain, fallback chan struct{} }
 
 func newSignals() signals {
 	create := func() chan struct{} { return make(chan struct{}, 1) }
 	return signals{
 		session: create(), established: create(), monitor: create(), report: create(), reported: create(), drain: create(), fallback: create(),
-		liveness: create(),
 	}
 }
 
@@ -144,7 +143,7 @@ func Run(ctx context.Context, configPath string) error {
 		return nil
 	})
 	if loaded.BGPsec {
-		tasks = append(tasks, r.sendReports, r.answerProbes, r.runFallback, r.refreshStalledPeers, r.monitorPeers)
+		tasks = append(tasks, r.sendReports, r.answerProbes, r.runFallback, r.refreshStalledPeers)
 	}
 	return process.Run(ctx, tasks...)
 }

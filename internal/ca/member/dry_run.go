@@ -26,7 +26,6 @@ func (m *member) handleDryRun(request *http.Request, input api.RolloverRequest) 
 	if err != nil {
 		return api.DryRun{}, err
 	}
-	surveyRequest.AllowsRetiredRoutes = surveyRequest.AllowsRetiredRoutes && !input.Emergency
 	facts := rollover.DryRunInput{Request: input, NeedsOperator: settings.External &&
 		(settings.RequestCommand == "" || settings.SwitchCommand == "")}
 	var group sync.WaitGroup
@@ -57,7 +56,6 @@ func (m *member) prepareDryRun(routerName string) (router *managedRouter, settin
 		return nil, settings, survey, httpapi.Errorf(http.StatusConflict, "router %q: %v", routerName, rollover.ErrDecommissioned)
 	}
 	survey = report.SurveyRequest{Router: router.name, ProbeRound: rand.Uint64(), SilenceTimeout: m.loaded.SilenceTimeout.Duration()}
-	survey.AllowsRetiredRoutes = m.loaded.SkipHungRouters
 	survey.Keys, survey.Position = router.machine.ListSurveyedKeys()
 	return router, router.settings, survey, nil
 }

@@ -24,8 +24,7 @@ func (m *member) reconcileMachines(now time.Time) {
 		ASN: m.loaded.ASN, Cycle: model.Cycle(m.loaded.Cycle), KeyLifetime: m.loaded.KeyLifetime.Duration(),
 		ManifestLifetime: m.loaded.ManifestLifetime.Duration(),
 		SilenceTimeout:   m.loaded.SilenceTimeout.Duration(), Frozen: m.isFrozen(), Decommissioned: true,
-		SkipsHungRouters: m.loaded.SkipHungRouters,
-		HistoryLimit:     min(max(historyBudget/max(len(m.routers), 1), minHistoryLimit), maxHistoryLimit),
+		HistoryLimit: min(max(historyBudget/max(len(m.routers), 1), minHistoryLimit), maxHistoryLimit),
 	}
 	if m.IsHosted() {
 		common.HistoryLimit = minHistoryLimit

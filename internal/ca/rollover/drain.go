@@ -96,7 +96,6 @@ func (m *Machine) buildDrainQuery(r *Rollover, key *Key, now time.Time) api.Gate
 	if key.isOfRenamedRouter && !m.Policy.Decommissioned {
 		query.Router = "" // The name now belongs to another router.
 	}
-	query.AllowsRetiredRoutes = m.Policy.SkipsHungRouters && m.willRetireKey(r, key)
 	query.NeedsKnownExtent = !r.isExpedited() && query.Probe.PreviousProbeRound != 0 && now.Before(m.computeFixedWaitEnd(r))
 	return query
 }
@@ -117,7 +116,7 @@ func (m *Machine) findEvidenceConsumer(key *Key, now time.Time) *Rollover {
 
 func (m *Machine) applyDrainEvidence(key *Key, evidence api.GateEvidence, now time.Time) {
 	r := m.findEvidenceConsumer(key, now)
-	if r == nil || evidence.LeavesRetiredRoutes && !m.willRetireKey(r, key) {
+	if r == nil {
 		return
 	}
 	hasProgressed := key.drain.storeEvidence(evidence, time.Duration(m.Policy.Cycle), now)
@@ -247,7 +246,7 @@ func classifyDrain(r *Rollover, evidence api.GateEvidence) string {
 	switch {
 	case evidence.StalledCount > 0:
 		return api.DrainUnsigned
-	case evidence.SkippedCount+evidence.DisconnectedCount > 0, evidence.LeavesRetiredRoutes, evidence.NonReportingCount > 0 && !r.Emergency:
+	case evidence.SkippedCount+evidence.DisconnectedCount > 0, evidence.NonReportingCount > 0 && !r.Emergency:
 		return api.DrainUnconfirmed
 	}
 	return api.DrainComplete

@@ -55,7 +55,7 @@ func (m *Machine) buildStageQuery(standby *Key, now time.Time) api.GateQuery {
 func (m *Machine) buildPurgeQuery(r *Rollover) api.GateQuery {
 	query := api.GateQuery{Position: r.RevocationPosition, FreshOnly: true, Emergency: r.isExpedited()}
 	if !r.Emergency {
-		query.Router, query.AllowsRetiredRoutes = m.routerName, m.Policy.SkipsHungRouters
+		query.Router = m.routerName
 	}
 	return query
 }

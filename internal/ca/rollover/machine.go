@@ -33,8 +33,6 @@ type Policy struct {
 	ManifestLifetime time.Duration
 	// SilenceTimeout is the federation's longest BGP hold time plus restart time.
 	SilenceTimeout time.Duration
-	// SkipsHungRouters sets api.GateQuery.AllowsRetiredRoutes for scheduled rollovers.
-	SkipsHungRouters bool
 	// HistoryLimit is how many finished rollovers, and how many revoked keys, the State keeps.
 	HistoryLimit int
 	// External means that the router generates its keys, and that ConfirmSwitch replaces ObserveRouter.

@@ -7,15 +7,8 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// This file handles the routes that a scheduled drain leaves under its key, behind routers that have failed.
+// This file handles the routes that a scheduled drain leaves under its key, at routers that it has skipped.
 // An emergency's revocation ends their retirement, so the emergency drains that key too. See journal/failed-routers.md.
-
-// willRetireKey reports whether routes under key stay in use after r has revoked it.
-func (m *Machine) willRetireKey(r *Rollover, key *Key) bool {
-	return !r.Emergency && !key.mayBeCompromised() && !slices.ContainsFunc(m.Rollovers, func(other *Rollover) bool {
-		return other.Emergency && !other.IsFinished() && other.Phase != api.PhasePurge || other.coversKey(key)
-	})
-}
 
 // mayHaveRetiredRoutes reports whether an unconfirmed drain has revoked key, and routers may still use its routes.
 func (m *Machine) mayHaveRetiredRoutes(key *Key, now time.Time) bool {

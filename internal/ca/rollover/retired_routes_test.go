@@ -10,10 +10,10 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// leaveRetiredRoutes runs a scheduled rollover that skips a failed router, and returns its old key.
+// leaveRetiredRoutes runs a scheduled rollover that skips an exempt router, and returns its old key.
 func (h *harness) leaveRetiredRoutes() model.SKI {
 	evidence := createOpenEvidence()
-	evidence.LeavesRetiredRoutes = true
+	evidence.SkippedCount = 1
 	h.blockedPhase, h.blockedEvidence = api.PhaseDrain, &evidence
 	result := h.GetRollover(h.startRequest(api.RolloverRequest{}), h.now)
 	require.Equal(h.t, api.DrainUnconfirmed, result.DrainResult)
@@ -49,18 +49,6 @@ func TestRetiredRoutesHoldAnEmergencyOnlyUntilItsDeadline(t *testing.T) {
 	require.NotEqual(t, api.DrainComplete, h.GetRollover(id, h.now).DrainResult)
 }
 
-func TestEmergencyIgnoresEvidenceThatLeavesRetiredRoutes(t *testing.T) {
-	h := newHarness(t)
-	evidence := createOpenEvidence()
-	evidence.LeavesRetiredRoutes = true
-	h.blockedPhase, h.blockedEvidence = api.PhaseDrain, &evidence
-	h.Policy.SkipsHungRouters = true
-	h.checkPhase(h.startRequest(api.RolloverRequest{Emergency: true}), api.PhaseDrain)
-	for _, gate := range h.ListGates(h.now) {
-		require.False(t, gate.AllowsRetiredRoutes)
-	}
-}
-
 func TestEmergencyDrainsARetiredKeyThatPrecedesTheHistory(t *testing.T) {
 	h := newHarness(t)
 	retiredSKI := h.leaveRetiredRoutes()
@@ -75,15 +63,4 @@ func TestEmergencyDrainsARetiredKeyThatPrecedesTheHistory(t *testing.T) {
 	h.checkPhase(id, api.PhaseDrain)
 	h.runFor(testPolicy.Cycle.RetiredKeyTimeout(), time.Minute)
 	require.Nil(t, h.FindKey(retiredSKI))
-}
-
-// An emergency's purge waits for the same failed routers.
-func TestScheduledDrainSkipsFailedRoutersWhileAnEarlierEmergencyPurges(t *testing.T) {
-	h := newHarness(t)
-	h.blockedPhase, h.Policy.SkipsHungRouters = api.PhasePurge, true
-	emergencyID := h.startRequest(api.RolloverRequest{Emergency: true})
-	h.heldSKI = h.router.SigningSKI
-	h.checkPhase(h.startRequest(api.RolloverRequest{}), api.PhaseDrain)
-	h.checkPhase(emergencyID, api.PhasePurge)
-	require.True(t, h.buildDrainQuery(h.findDrainingRollover(h.FindKey(h.heldSKI)), h.FindKey(h.heldSKI), h.now).AllowsRetiredRoutes)
 }

@@ -43,8 +43,6 @@ type Inventory struct {
 	// HoldTime and RestartTime are the BGP timers of every router.
 	HoldTime    config.Duration `json:"hold_time"`
 	RestartTime config.Duration `json:"restart_time"`
-	// SkipHungRouters is that setting of the members' CAs.
-	SkipHungRouters bool `json:"skip_hung_routers,omitempty"`
 	// BFD means that every BGP session has it.
 	BFD bool `json:"bfd,omitempty"`
 	// ROAs reports whether the networks that have a CA issue ROAs for their prefixes.

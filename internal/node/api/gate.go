@@ -28,9 +28,6 @@ type GateQuery struct {
 	IsPreviousProbeRoundPartial bool `json:"previous_wave_partial,omitempty"`
 	// AllowsFallback lets routers end a stalled drain of Probe's key by ignoring the stalled peer's routes.
 	AllowsFallback bool `json:"allows_fallback,omitempty"`
-	// AllowsRetiredRoutes means that the rollover is scheduled, so its old key will be retired. In an island where that changes
-	// only a label, a drain or purge gate skips the routers with CauseUnreachable and CauseRemainder.
-	AllowsRetiredRoutes bool `json:"allows_retired_routes,omitempty"`
 	// Silent says how the gate treats routers that do not report.
 	Silent string `json:"silent,omitempty"`
 	// NeedsKnownExtent keeps the gate closed while GateEvidence.NonReportingCount is not 0.
@@ -59,8 +56,6 @@ type GateEvidence struct {
 	AllowsPartialProbeRound bool `json:"allows_partial_wave,omitempty"`
 	// HasReleasedRouters means that the probe round no longer waits for every router.
 	HasReleasedRouters bool `json:"released_routers,omitempty"`
-	// LeavesRetiredRoutes means that this or an earlier probe round has skipped a router because of GateQuery.AllowsRetiredRoutes.
-	LeavesRetiredRoutes bool `json:"leaves_retired_routes,omitempty"`
 	// IsRetaining means that a blocking router with routes under the key retains those of a restarting peer.
 	IsRetaining bool `json:"retaining,omitempty"`
 	// ConfirmedCount counts the routers, skipped or not, whose latest report satisfies a Position query.
@@ -119,7 +114,7 @@ func (e GateEvidence) IsOpen(query GateQuery) bool {
 
 // IsPartial reports whether a router that the gate does not skip has not answered the probe with zero.
 func (e GateEvidence) IsPartial() bool {
-	return e.BlockingRouterCount > 0 || e.LeavesRetiredRoutes || e.AllowsPartialProbeRound && e.AnsweredCount+e.SkippedCount < e.EnrolledCount
+	return e.BlockingRouterCount > 0 || e.AllowsPartialProbeRound && e.AnsweredCount+e.SkippedCount < e.EnrolledCount
 }
 
 // IsConfirmedByAll reports whether the view of every router that can report satisfies a Position query.

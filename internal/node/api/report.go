@@ -17,8 +17,6 @@ type Probe struct {
 	Emergency bool `json:"emergency,omitempty"`
 	// KeepsSignatures means that the gate lacks GateQuery.AllowsFallback, so routers count a stalled peer's routes. The leader sets it.
 	KeepsSignatures bool `json:"keeps_signatures,omitempty"`
-	// AllowsRetiredRoutes is that of the GateQuery, and asks routers for a Remainder. The leader sets it.
-	AllowsRetiredRoutes bool `json:"allows_retired_routes,omitempty"`
 	// CountOnly asks only for the number of usable received routes under Key. It starts no drain.
 	CountOnly bool `json:"count_only,omitempty"`
 }
@@ -77,8 +75,6 @@ const (
 	CauseSlowSession  = "slow_session"   // it has re-signs queued for a peer
 	CauseStalledPeer  = "stalled_peer"   // a peer did not re-sign, and the gate allows the router to ignore those routes
 	CauseForeignPeer  = "foreign_peer"   // it has a BGPsec peer that does not report
-	CauseUnreachable  = "unreachable"    // it does not answer, and no responsive session leads to it from the signer
-	CauseRemainder    = "remainder"      // it has re-signed what it can, and the rest waits for a failed router
 	CauseExempt       = "exempt"         // the federation has exempted it from the gates
 	CauseNoRTRSession = "no_rtr_session" // it is an external router without a session at a cache
 )

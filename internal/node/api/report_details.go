@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
@@ -9,8 +8,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 )
 
-// Limits of RouterDetails. A full StalledPeers may lack entries. MaxReportedPeerCount bounds the sum of the three lists of peers
-// and the remainders.
+// Limits of RouterDetails. A full StalledPeers may lack entries. MaxReportedPeerCount bounds the sum of the three lists of peers.
 const (
 	MaxStalledPeerCount       = 32
 	MaxReportedPeerNameLength = 64
@@ -29,12 +27,6 @@ type RouterDetails struct {
 	FormerPeerIDs []uint64 `json:"former_peer_ids,omitempty"`
 	// TimedOutPeerIDs lists those of them whose session ended by the hold timer, BFD or the loss of the link.
 	TimedOutPeerIDs []uint64 `json:"timed_out_peer_ids,omitempty"`
-	// UnresponsivePeerIDs lists those of PeerIDs that have owed an acknowledgement, and sent nothing, for UnresponsiveTimeout.
-	UnresponsivePeerIDs []uint64 `json:"unresponsive_peer_ids,omitempty"`
-	// AllowsRetiredRoutes means that all those sessions are relay sessions whose timers pass model.Cycle.AllowsRetiredRoutes.
-	AllowsRetiredRoutes bool `json:"allows_retired_routes,omitempty"`
-	// Remainders is sorted by CompareRemainders, and may lack entries.
-	Remainders []Remainder `json:"remainders,omitempty"`
 	// SigningSKI is the key with which the router signs, or zero. StartedAt is the start of its process.
 	SigningSKI model.SKI `json:"signing_ski,omitzero"`
 	StartedAt  time.Time `json:"started_at,omitzero"`
@@ -51,42 +43,6 @@ type RouterDetails struct {
 	StalledPeers []StalledPeer `json:"stalled_peers,omitempty"`
 	// RoutesPerSecond is the best rate at which the router's routes were replaced in a large drain, or zero.
 	RoutesPerSecond int `json:"routes_per_second,omitempty"`
-}
-
-// UnresponsiveTimeout is the shortest silence after which a router lists a peer as unresponsive.
-const UnresponsiveTimeout = 500 * time.Millisecond
-
-// Remainder adds to an answer with a RouteCount that the router has done all it can: its routes under the key have stopped changing,
-// and its responsive peers have consumed the resulting output.
-type Remainder struct {
-	// ASN and ProbeRound identify the probe.
-	ASN        uint32 `json:"asn"`
-	ProbeRound uint64 `json:"wave"`
-	// SupplierIDs lists the peers from which it has usable routes under the key, unless it retains them for a peer that has yet to
-	// send its table.
-	SupplierIDs []uint64 `json:"supplier_ids,omitempty"`
-	IsRetaining bool     `json:"retaining,omitempty"`
-	// BlockedPeerIDs lists the unresponsive peers that have not consumed its output.
-	BlockedPeerIDs []uint64 `json:"blocked_peer_ids,omitempty"`
-	// Quiescent means that nothing under the key has changed since the router's first Remainder of the previous probe round.
-	Quiescent bool `json:"quiescent,omitempty"`
-}
-
-// CompareRemainders orders remainders by their probes.
-func CompareRemainders(x, y Remainder) int {
-	return cmp.Or(cmp.Compare(x.ASN, y.ASN), cmp.Compare(x.ProbeRound, y.ProbeRound))
-}
-
-// CountPeers returns the number of peer IDs that take as much space as r.
-func (r *Remainder) CountPeers() int { return 6 + len(r.SupplierIDs) + len(r.BlockedPeerIDs) }
-
-// CountPeers returns the sum that MaxReportedPeerCount bounds.
-func (d *RouterDetails) CountPeers() int {
-	count := len(d.PeerIDs) + len(d.RetainedPeerIDs) + len(d.FormerPeerIDs)
-	for index := range d.Remainders {
-		count += d.Remainders[index].CountPeers()
-	}
-	return count
 }
 
 // StalledPeer is a peer that has not replaced its routes under Key.

@@ -45,7 +45,6 @@ func newBenchFailuresCommand() *cobra.Command {
 	flags.BoolVar(&options.IsFederationWide, "federation-wide", false, "time one federation-wide emergency instead of the rollovers")
 	flags.BoolVar(&options.IsWithoutFaults, "no-faults", false, "measure the same workload while no node has failed")
 	flags.BoolVar(&options.BFD, "bfd", false, "run BFD on every BGP link, and fail routers' hosts instead of their processes")
-	flags.BoolVar(&options.SkipHungRouters, "skip-hung-routers", false, "set skip_hung_routers at every member's CA")
 	command.MarkFlagsMutuallyExclusive("federation-wide", "rollovers")
 	flags.BoolVar(&options.Force, "force", false, "start even if the memory estimate exceeds the available memory")
 	flags.StringVar(&labDirectory, "lab", "", "use the started lab in `DIR`, which may span several hosts, instead of a temporary one")

@@ -88,7 +88,6 @@ func newLabInitCommand() *cobra.Command {
 	flags.BoolVar(&options.ASPA, "aspa", false, "publish the providers of each network that has a CA")
 	flags.BoolVar(&options.Direct, "direct", false, "leave BGP links without proxies, for benchmarks; rules out faults on them")
 	flags.BoolVar(&options.BFD, "bfd", false, "run BFD on every BGP link")
-	flags.BoolVar(&options.SkipHungRouters, "skip-hung-routers", false, "set skip_hung_routers at every member's CA")
 	flags.BoolVar(&options.RouteReflectors, "route-reflectors", false, "give each network two route reflectors instead of a full iBGP mesh")
 	flags.BoolVar(&options.HostedCAs, "hosted-cas", false, "run the members' CAs in one process of the federation")
 	flags.BoolVar(&options.DialCAs, "dial-cas", false, "make signing routers connect to their CAs, as joined routers do")

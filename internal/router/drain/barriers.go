@@ -7,7 +7,6 @@ import (
 
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/model"
-	"pathseal.example/pathseal/internal/node/api"
 )
 
 // Session is one BGP session. Values are comparable. Its barriers end at the latest with the session.
@@ -20,12 +19,6 @@ type Session interface {
 	WaitOutputConsumed(context.Context) error
 	// ProbePeer returns when the peer has consumed a new message, which an idle session would not send otherwise.
 	ProbePeer(context.Context) error
-	// CheckKeyOutput returns the session's share of Usage.SendRound. isPending means that a route under the probe's key is
-	// unconsumed, or that a change which may replace one is not dequeued.
-	CheckKeyOutput(api.Probe) (sendRound uint64, isPending bool)
-	// GetPeerID returns the peer's reporter ID, and IsUnresponsive whether it belongs in api.RouterDetails.UnresponsivePeerIDs.
-	GetPeerID() uint64
-	IsUnresponsive() bool
 }
 
 // barrier runs one wait at a time, which serves every key that was drained before it started.

@@ -61,8 +61,6 @@ type Router interface {
 	ListSessions() []Session
 	// MayHaveLostSession reports whether the router has restarted, or such a session has ended, within model.Cycle.SessionLinger.
 	MayHaveLostSession() bool
-	// ListSuppliers returns the sources of the usable routes under the probe's key, unless something else also depends on it.
-	ListSuppliers(api.Probe) (suppliers Suppliers, areKnown bool)
 }
 
 // probeRoundState is the progress of one probe round towards an answer of zero.
@@ -74,8 +72,6 @@ type probeRoundState struct {
 	isInputConsumed bool
 	// firstActivity is that at the first answer which was zero or quiescent, or nil.
 	firstActivity *activity
-	// firstChangeCount is remainderState.changeCount at the first remainder, or 0.
-	firstChangeCount uint64
 }
 
 type keyState struct {
@@ -86,7 +82,6 @@ type keyState struct {
 	// areResignsConsumed means that output barriers started in dequeuedRound or later have passed.
 	// It outlasts the probe round, so a peer that fails afterwards delays no answer.
 	areResignsConsumed bool
-	remainder          remainderState
 }
 
 func (k *keyState) findProbeRound(round uint64) *probeRoundState {
@@ -142,7 +137,6 @@ func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, usage Usage)
 		state = &probeRoundState{round: probe.ProbeRound}
 		key.rounds = append(key.rounds[max(len(key.rounds)-maxRememberedProbeRounds, 0):], state)
 	}
-	key.remainder.usage = usage
 	answer = api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, RouteCount: usage.RouteCount}
 	if usage.RouteCount > 0 {
 		state.zeroRound = 0

@@ -20,8 +20,8 @@ type fakeRouter struct {
 	pinCount int
 	consumed chan struct{}
 	// probeError is the result of ProbePeer.
-	probeError                     error
-	hasLostSession, isUnresponsive bool
+	probeError     error
+	hasLostSession bool
 }
 
 func (r *fakeRouter) PinKeys(ids []model.KeyID)               { r.pinCount += len(ids) }

@@ -18,37 +18,23 @@ type changeBarrier struct {
 	waits                        map[model.KeyID]barrierWait
 }
 
-// barrierWait ends with pass number passCount. It applies while the key has the same probe round and routes.
-type barrierWait struct {
-	round, storeCount, passCount uint64
-	usableCount                  int32
-}
+// barrierWait ends with pass number passCount. It applies while the key has the same probe round and rib.KeyUsage.StoreCount.
+type barrierWait struct{ round, storeCount, passCount uint64 }
 
 // HasQueuedResigns reports whether a peer that was sent the probe's key may have routes under it whose re-signs, replacements
 // or withdrawals are still queued. No usable route may depend on the key. Options.KeyDrained is signalled once they are dequeued.
 // For an emergency whose re-signs are sent first, only those count.
 func (p *Pipeline) HasQueuedResigns(tx *rib.ReadTx, probe api.Probe) (isQueued bool) {
-	usage := tx.GetKeyUsage(probe.Key)
+	storeCount := tx.GetKeyUsage(probe.Key).StoreCount
 	isPrioritized := probe.Emergency && slices.Contains(p.emergencyASNs, probe.Key.ASN)
 	for _, s := range p.senders {
 		s.mutex.Lock()
 		if s.sentKeys.containsKey(probe.Key) {
-			isQueued = s.awaitChanges(probe, usage) || isQueued || s.awaitResigns(isPrioritized)
+			isQueued = s.awaitChanges(probe, storeCount) || isQueued || s.awaitResigns(isPrioritized)
 		}
 		s.mutex.Unlock()
 	}
 	return isQueued
-}
-
-// CheckKeyOutput is Pipeline.CheckKeyOutput, CountQueuedUnder and HasQueuedResigns for one session. Usable routes may depend on the key.
-func (s *Sender) CheckKeyOutput(probe api.Probe) (lastRound uint64, isPending bool) {
-	s.accessState(func(tx *rib.ReadTx) {
-		if lastRound, isPending = s.checkSentKey(probe.Key); lastRound != 0 {
-			isPending = s.awaitChanges(probe, tx.GetKeyUsage(probe.Key)) || s.awaitResigns(false) || isPending
-		}
-		isPending = isPending || s.countQueuedUnder(probe.Key.SKI) > 0
-	})
-	return lastRound, isPending
 }
 
 func (s *Sender) awaitResigns(isEmergency bool) (isQueued bool) {
@@ -63,13 +49,13 @@ func (s *Sender) awaitResigns(isEmergency bool) (isQueued bool) {
 }
 
 // awaitChanges reports whether a change to an advertised route has been queued since before the first call with these arguments.
-func (s *Sender) awaitChanges(probe api.Probe, usage rib.KeyUsage) (isQueued bool) {
+func (s *Sender) awaitChanges(probe api.Probe, storeCount uint64) (isQueued bool) {
 	barrier := &s.barrier
 	wait := barrier.waits[probe.Key]
-	if wait.round != probe.ProbeRound || wait.storeCount != usage.StoreCount || wait.usableCount != usage.UsableCount {
+	if wait.round != probe.ProbeRound || wait.storeCount != storeCount {
 		// A pass that is in progress lacks the latest changes.
 		barrier.requiredCount = min(barrier.requiredCount+1, barrier.finishedCount+2)
-		wait = barrierWait{probe.ProbeRound, usage.StoreCount, barrier.requiredCount, usage.UsableCount}
+		wait = barrierWait{probe.ProbeRound, storeCount, barrier.requiredCount}
 		barrier.waits[probe.Key] = wait
 		if barrier.requiredCount == barrier.finishedCount+1 {
 			s.startBarrierPass()

@@ -93,20 +93,16 @@ func (p *Pipeline) CheckKeyOutput(_ *rib.ReadTx, id model.KeyID) (lastRound uint
 	lastRound = p.sendRounds.removedSenders[id]
 	for _, s := range p.senders {
 		s.mutex.Lock()
-		round, isUnconsumed := s.checkSentKey(id)
-		lastRound, hasUnconsumedOutput = max(lastRound, round), hasUnconsumedOutput || isUnconsumed
+		keys := &s.sentKeys
+		round := keys.rounds[id]
+		lastRound = max(lastRound, round)
+		if round > keys.consumedRound {
+			hasUnconsumedOutput, keys.isAwaited = true, true
+			notify.Send(keys.requested)
+		}
 		s.mutex.Unlock()
 	}
 	return lastRound, hasUnconsumedOutput
-}
-
-func (s *Sender) checkSentKey(id model.KeyID) (round uint64, isUnconsumed bool) {
-	keys := &s.sentKeys
-	if round = keys.rounds[id]; round > keys.consumedRound {
-		isUnconsumed, keys.isAwaited = true, true
-		notify.Send(keys.requested)
-	}
-	return round, isUnconsumed
 }
 
 func (r *sendRounds) removeSender(sender *Sender) {

@@ -30,12 +30,11 @@ const (
 	emergencyBit = 1 << iota
 	countOnlyBit
 	keepsSignaturesBit
-	allowsRetiredRoutesBit
 )
 
 func encodeProbeKind(probe api.Probe) byte {
 	return emergencyBit*encodeFlag(probe.Emergency) | countOnlyBit*encodeFlag(probe.CountOnly) |
-		keepsSignaturesBit*encodeFlag(probe.KeepsSignatures) | allowsRetiredRoutesBit*encodeFlag(probe.AllowsRetiredRoutes)
+		keepsSignaturesBit*encodeFlag(probe.KeepsSignatures)
 }
 
 func compareAnswers(x, y api.ProbeAnswer) int {
@@ -169,7 +168,6 @@ func parseProbes(message pdu, before []api.Probe) ([]api.Probe, error) {
 		probe.Emergency = kind&emergencyBit != 0
 		probe.CountOnly = kind&countOnlyBit != 0
 		probe.KeepsSignatures = kind&keepsSignaturesBit != 0
-		probe.AllowsRetiredRoutes = kind&allowsRetiredRoutesBit != 0
 		return probe
 	})
 }

@@ -20,8 +20,6 @@ type cause struct {
 	changesSigning bool
 	// needsReason is false if the change is harmless, or has been reported as a violation.
 	needsReason bool
-	// isRelabeling means that only the label may change, so the record explains nothing at this router or its peers.
-	isRelabeling bool
 }
 
 // logChecker follows one router's log and evaluates the root causes in it against P2. Both passes run it.
@@ -180,9 +178,6 @@ func (c *logChecker) findCause(route *transition.Route) cause {
 		c.addViolation(P2, "UPDATE from %s was treated as malformed", route.Peer)
 		return cause{}
 	case isRetirement(route) || route.SignaturesOnly && route.State == model.RouteRetired && route.WasUsable:
-		if c.isBehindFailure(route) {
-			return cause{isRelabeling: true}
-		}
 		return cause{reason: peer.noteImpairment(c.evaluateRetirement(route)), changesSigning: true}
 	case route.State == model.RoutePending && route.Usable:
 		return cause{reason: ReasonPredecessor}

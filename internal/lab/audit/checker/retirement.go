@@ -2,7 +2,6 @@ package checker
 
 import (
 	"slices"
-	"time"
 
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/model"
@@ -48,39 +47,6 @@ func (c *RouterChecker) checkRetiredRoute(route *transition.Route) {
 			c.addViolation(P4, "route from %s stays in use, but no scheduled rollover revoked key %s of AS%d", route.Peer, id.SKI, id.ASN)
 		}
 	}
-}
-
-// isBehindFailure reports whether the drain of each retired key of route may have ended without it: the lab's CAs and timers allow that,
-// and a fault cut a session on its path from the key's network. The routes of a restarted router are retained for the restart time.
-func (c *logChecker) isBehindFailure(route *transition.Route) bool {
-	restartTime := c.inventory.RestartTime.Duration()
-	if route.State != model.RouteRetired || !c.inventory.SkipHungRouters ||
-		!model.Cycle(c.cycle).AllowsRetiredRoutes(c.inventory.HoldTime.Duration(), restartTime) {
-		return false
-	}
-	routers, hasRetiredKey := slices.Clone(c.signers[c.router.ASN]), false
-	for _, hop := range route.Hops {
-		routers = append(routers, c.signers[hop.ASN]...)
-		id := getKeyID(hop)
-		if c.viewKeys[id] != nil {
-			continue
-		}
-		k := c.keys[id]
-		hasRetiredKey = true
-		if k == nil || k.retiringAt.IsZero() || !c.hasCutSession(routers, k.retiringAt.Add(-restartTime), k.revocation.requestedAt) {
-			return false
-		}
-	}
-	return hasRetiredKey
-}
-
-// hasCutSession reports whether a fault interrupted a session between two of routers at any time from start to end.
-func (h *History) hasCutSession(routers []*inventory.Node, start, end time.Time) bool {
-	return slices.ContainsFunc(routers, func(router *inventory.Node) bool {
-		return len(h.faultsByNode[router.ID]) > 0 && slices.ContainsFunc(h.peers[router.Name], func(peer *inventory.Node) bool {
-			return slices.Contains(routers, peer) && h.wasCut(router.ID, peer.ID, scopeAll, start, end)
-		})
-	})
 }
 
 // evaluateRetirement returns why the route was still under the key at its revocation.

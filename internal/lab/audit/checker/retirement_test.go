@@ -8,7 +8,6 @@ import (
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
-	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
@@ -161,10 +160,11 @@ func TestOnlyAStaleViewAsOldAsAManifestMayLackAKey(t *testing.T) {
 }
 
 func TestShortPauseOrPartitionExemptsNoRetiredRoute(t *testing.T) {
+	isStart := func(event api.KeyEvent) bool { return event.Type == api.EventRolloverStarted }
 	// stopRouter applies a fault of faultType to node from start until end, and retires r3's route at second 311.
 	stopRouter := func(faultType, node string, start, end int) func(*testLab) {
 		return func(l *testLab) {
-			l.evidence.KeyEvents[slices.IndexFunc(l.evidence.KeyEvents, isRolloverStart)].Rollover.StartedAt = makeTime(260) // The drain is short.
+			l.evidence.KeyEvents[slices.IndexFunc(l.evidence.KeyEvents, isStart)].Rollover.StartedAt = makeTime(260) // The drain is short.
 			l.addFault(start, end, inventory.FaultRecord{Type: faultType, Scope: scopeAll, Nodes: []string{node}})
 			l.retireUsedKey(model.RouteValid)
 		}
@@ -178,33 +178,3 @@ func TestShortPauseOrPartitionExemptsNoRetiredRoute(t *testing.T) {
 		{"its peer was paused", "P2: while it was in use", stopRouter(faultPause, "router:r2", 290, 311)},
 	})
 }
-
-func TestFaultOnThePathExplainsOnlyTheLabelWhereTimersAllowRetiredRoutes(t *testing.T) {
-	// pauseRouter is stopRouter of the test above with shorter timers. addRecords follows the retirement.
-	pauseRouter := func(node string, start, end int, addRecords func(*testLab)) func(*testLab) {
-		return func(l *testLab) {
-			l.evidence.KeyEvents[slices.IndexFunc(l.evidence.KeyEvents, isRolloverStart)].Rollover.StartedAt = makeTime(260)
-			l.inventory.RestartTime, l.inventory.SkipHungRouters = config.Duration(10*time.Second), true
-			l.addFault(start, end, inventory.FaultRecord{Type: faultPause, Nodes: []string{node}})
-			l.retireUsedKey(model.RouteValid)
-			addRecords(l)
-		}
-	}
-	addNothing := func(*testLab) {}
-	useDefault := func(l *testLab) { l.inventory.SkipHungRouters = false }
-	runLogCases(t, []logCase{
-		{"by default", "P2: while it was in use", pauseRouter("router:r2", 300, 320, useDefault)},
-		{"its peer was paused", "", pauseRouter("router:r2", 300, 320, addNothing)},
-		{"paused", "", pauseRouter("router:r3", 300, 311, addNothing)},
-		{"upstream of the signer", "P2: while it was in use", pauseRouter("router:r1", 300, 320, addNothing)},
-		{"off the path", "P2: while it was in use", pauseRouter("router:r4", 300, 320, addNothing)},
-		{"back before the rollover", "P2: while it was in use", pauseRouter("router:r2", 200, 240, addNothing)},
-		{"paused after the revocation", "P2: while it was in use", pauseRouter("router:r2", 320, 330, addNothing)},
-		{"best route changes", "P2: best route changed", pauseRouter("router:r2", 300, 320, func(l *testLab) {
-			l.addBest(311, model.RouteValid)
-		})},
-		{"lost", "P2: while it was in use", pauseRouter("router:r2", 300, 320, func(l *testLab) { l.expireRetiredRoute(461) })},
-	})
-}
-
-func isRolloverStart(event api.KeyEvent) bool { return event.Type == api.EventRolloverStarted }

@@ -120,7 +120,7 @@ func (s *Scanner) AddRecord(record *transition.Record) {
 		s.lastPrefix = s.prefix
 		s.routeCauses.addCause(s.now, s.prefixIndex, s.lastCause)
 		// No best route changes, but a peer without the relay gets the route unsigned.
-		if s.isAudited && record.Route.State == model.RouteRetired && isRetirement(&record.Route) && !s.lastCause.isRelabeling {
+		if s.isAudited && record.Route.State == model.RouteRetired && isRetirement(&record.Route) {
 			s.addChange(s.prefixIndex, s.lastCause, 1)
 		}
 	case transition.KindBest:

@@ -30,8 +30,8 @@ type Options struct {
 	// IsFederationWide replaces the rollovers with one federation-wide emergency.
 	IsFederationWide bool
 	IsWithoutFaults  bool
-	// BFD and SkipHungRouters apply to the temporary lab.
-	BFD, SkipHungRouters bool
+	// BFD applies to the temporary lab.
+	BFD bool
 	// Force skips the memory check.
 	Force bool
 }
@@ -45,12 +45,11 @@ type Result struct {
 	// FederationWide is set instead of those two with Options.IsFederationWide.
 	FederationWide *OrderSummary `json:"federation_wide,omitempty"`
 
-	Seed            uint64        `json:"seed"`
-	RouterCount     int           `json:"router_count"`
-	BFD             bool          `json:"bfd,omitempty"`
-	SkipHungRouters bool          `json:"skip_hung_routers,omitempty"`
-	FaultCount      int           `json:"fault_count"`
-	Audit           *audit.Report `json:"audit"`
+	Seed        uint64        `json:"seed"`
+	RouterCount int           `json:"router_count"`
+	BFD         bool          `json:"bfd,omitempty"`
+	FaultCount  int           `json:"fault_count"`
+	Audit       *audit.Report `json:"audit"`
 }
 
 // Summary describes the times from a rollover's request to its acknowledged revocation.
@@ -65,7 +64,6 @@ func Run(ctx context.Context, options Options, reporter *progress.Reporter) (res
 	initOptions := lab.InitOptions{
 		TopologyOptions: lab.TopologyOptions{Preset: "regional", Seed: options.Seed},
 		FormatOptions:   options.FormatOptions, Cycle: daemon.DefaultCycle, Push: true, BFD: options.BFD,
-		SkipHungRouters: options.SkipHungRouters,
 	}
 	err = lab.RunTemporary(ctx, initOptions, lab.UpOptions{Force: options.Force}, reporter, func(m *inventory.Inventory) (err error) {
 		result, err = RunOnLab(ctx, m, options, reporter)
@@ -107,7 +105,6 @@ func RunOnLab(ctx context.Context, m *inventory.Inventory, options Options, repo
 	result := &Result{
 		Passed: report.Passed, Scheduled: summarizeRollovers(rollovers, false), Emergency: summarizeRollovers(rollovers, true),
 		Seed: options.Seed, BFD: m.BFD, RouterCount: len(m.ListNodes(identity.RoleRouter)), FaultCount: faultCount, Audit: report,
-		SkipHungRouters: m.SkipHungRouters,
 	}
 	if options.IsFederationWide {
 		result.FederationWide, err = summarizeOrder(ctx, m, events.Events)
