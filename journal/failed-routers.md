@@ -1,4 +1,6 @@
 # Scheduled rollovers beside failed routers
+**Removed** by the commit "Remove skip_hung_routers", whose parent has the code. A setting that loses tens of thousands of routes is a bug. The emergencies' drain of retired keys and the two shorter delays stay.
+
 
 ## Problem
 

@@ -201,20 +201,20 @@ func (s *Session) runControlWriter() {
 	})
 	defer timer.Stop()
 	var keepaliveAt time.Time
-	scheduleKeepalive := func() {
-		if keepaliveAt = time.Now(); s.HoldTime > 0 {
-			timer.Reset(s.HoldTime / 3)
+	scheduleKeepalive := func(lastSentAt time.Time) {
+		if keepaliveAt = lastSentAt; s.HoldTime > 0 {
+			timer.Reset(s.HoldTime/3 - time.Since(lastSentAt))
 		}
 	}
-	scheduleKeepalive()
+	scheduleKeepalive(s.startedAt) // The handshake ends with one.
 	for {
 		select {
 		case <-keepalives:
-			scheduleKeepalive()
+			scheduleKeepalive(time.Now())
 			s.writeControl(AppendMessage(nil, TypeKeepalive, nil))
 		case done := <-s.output.keepaliveRequests:
 			if s.HoldTime > 0 && time.Since(keepaliveAt) >= minKeepaliveInterval {
-				scheduleKeepalive()
+				scheduleKeepalive(time.Now())
 				s.writeControl(AppendMessage(nil, TypeKeepalive, nil))
 			}
 			s.output.stateMutex.Lock()
