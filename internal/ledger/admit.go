@@ -174,6 +174,8 @@ func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 		return member.Freeze.IsSet(), checkBasis(entry, member.Freeze.Position, "the freeze")
 	case KindTLSRevoked:
 		return !s.IsTLSRevoked(entry.Subject, entry.IssuedUntil), nil
+	case KindGatesExempted:
+		return !entry.Imported || entry.GetEventTime().After(router.Exemption.At), nil
 	case KindRootRetired:
 		return !s.IsRootRetired(entry.SKI), nil
 	case KindMemberCertified:

@@ -64,7 +64,7 @@ const (
 // FederationKinds are the kinds that a trust anchor has to follow.
 var FederationKinds = []Kind{
 	KindKeyRevokedByFederation, KindMemberCertified, KindMemberRevoked, KindCAKeyReplaced, KindOriginsEnded, KindRootRetired,
-	KindTLSRevoked, KindReplacementOrdered,
+	KindTLSRevoked, KindReplacementOrdered, KindGatesExempted,
 }
 
 // Cause says why a router key was revoked.

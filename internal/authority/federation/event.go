@@ -16,8 +16,9 @@ import (
 )
 
 // The kinds that only the federation's log has. Each comment names the event's Data. The fold also applies
-// ledger.KindMemberCertified with a certification, KindCAKeyReplaced, KindMemberRevoked, KindOriginsEnded, KindReplacementOrdered and
-// KindKeyRevokedByFederation. An event's OccurredAt is the time of its decision, and its EnrolmentSKI limits it to that enrolment.
+// ledger.KindMemberCertified with a certification, KindCAKeyReplaced, KindMemberRevoked, KindOriginsEnded, KindReplacementOrdered,
+// KindGatesExempted and KindKeyRevokedByFederation. An event's OccurredAt is the time of its decision, and its EnrolmentSKI limits it
+// to that enrolment.
 const (
 	kindPrefixesSet ledger.Kind = "member_prefixes_set" // []netip.Prefix
 	kindASNsSet     ledger.Kind = "member_asns_set"     // []uint32
@@ -118,8 +119,8 @@ func (s State) ListSuccessionEvents(successions ...api.Succession) (events []aut
 	return events
 }
 
-// ListLedgerEvents returns the events for what recorded has ended or ordered and s has not. An earlier release writes only to the ledger,
-// and so do an operator and a trust anchor whose key store is unavailable.
+// ListLedgerEvents returns the events for what recorded has ended, ordered or exempted and s has not. An earlier release writes only
+// to the ledger, and so do an operator and a trust anchor whose key store is unavailable.
 func (s State) ListLedgerEvents(recorded *ledger.State) (events []authority.Event) {
 	addEvent := func(entry ledger.Entry) { events = append(events, authority.Event{Entry: entry}) }
 	for _, order := range recorded.ListOrders() {
@@ -127,6 +128,14 @@ func (s State) ListLedgerEvents(recorded *ledger.State) (events []authority.Even
 			addEvent(ledger.Entry{
 				Kind: ledger.KindReplacementOrdered, ID: order.ID, Members: order.Members, ExpiresAt: order.Deadline, Imported: true,
 				OccurredAt: request.At, Actor: request.Actor, Reason: request.Reason, SuspectedAt: request.SuspectedAt,
+			})
+		}
+	}
+	for _, router := range recorded.ListRouters(0) {
+		if exemption := router.Exemption; exemption.At.After(s.Members[router.Member].ExemptedAt[router.Name]) {
+			addEvent(ledger.Entry{
+				Kind: ledger.KindGatesExempted, Member: router.Member, Router: router.Name, ExpiresAt: router.ExemptUntil, Imported: true,
+				OccurredAt: exemption.At, Actor: exemption.Actor, Reason: exemption.Reason,
 			})
 		}
 	}

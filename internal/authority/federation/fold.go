@@ -148,6 +148,11 @@ func (m *Member) applyEvent(event *authority.Event) {
 		if !slices.Contains(m.RevokedRouterKeys, event.SKI) {
 			m.RevokedRouterKeys = appendCopy(m.RevokedRouterKeys, event.SKI)
 		}
+	case ledger.KindGatesExempted:
+		exemptedAt := map[string]time.Time{}
+		maps.Copy(exemptedAt, m.ExemptedAt)
+		exemptedAt[event.Router] = clock.SelectLater(exemptedAt[event.Router], event.OccurredAt)
+		m.ExemptedAt = exemptedAt
 	case kindEndedKeyDescribed:
 		if key, isValid := decodeData[EndedKey](event); isValid && !m.Enrolment.HasKey(key.SKI) {
 			m.endKey(key.SKI)

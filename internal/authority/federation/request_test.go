@@ -191,3 +191,25 @@ func TestOrderFromTheLedgerEntersTheLogOnceAndCanBeRestored(t *testing.T) {
 		require.Equal(t, []any{now, order.ExpiresAt, order.Members}, []any{actual.Request.At, actual.Deadline, actual.Members})
 	}
 }
+
+func TestEndOfAnExemptionEntersTheLogOnceAndCanBeRestored(t *testing.T) {
+	now, anchor := time.Unix(1_800_000_000, 0).UTC(), ledger.Writer{Identity: "pathseal://federation/ca/anchor", IsCA: true}
+	start := ledger.Entry{Kind: ledger.KindGatesExempted, Member: requestASN, Router: "r1", ExpiresAt: now.Add(ledger.MaxExemption)}
+	end := start
+	end.ExpiresAt = now.Add(time.Minute)
+	backup, _ := new(ledger.State).AppendEntries(anchor, now, start)
+	recorded, _ := backup.AppendEntries(anchor, end.ExpiresAt, end)
+	startEvents := State{}.ListLedgerEvents(backup)
+	state := State{}.ApplyEvents(startEvents...)
+	endEvents := state.ListLedgerEvents(recorded)
+	require.Len(t, endEvents, 1)
+	require.Empty(t, state.ApplyEvents(endEvents...).ListLedgerEvents(recorded))
+	require.Contains(t, ledger.FederationKinds, end.Kind, "the trust anchor does not read the entry")
+
+	for _, base := range []*ledger.State{recorded, backup} {
+		next, refusals := base.AppendEntries(anchor, now.Add(time.Hour), endEvents[0].Entry, startEvents[0].Entry)
+		require.Equal(t, []*ledger.Refusal{nil, nil}, refusals)
+		require.Equal(t, 2, next.CountEntries())
+		require.Equal(t, end.ExpiresAt, next.GetRouter(requestASN, "r1").ExemptUntil)
+	}
+}

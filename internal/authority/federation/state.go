@@ -47,6 +47,8 @@ type Member struct {
 	RevokedTLSKeys []RevokedTLSKey `json:"revoked_tls_keys,omitempty"`
 	// RevokedRouterKeys lists the member's router keys that the federation has revoked.
 	RevokedRouterKeys []model.SKI `json:"revoked_router_keys,omitempty"`
+	// ExemptedAt holds, by router name, the time of the latest ledger.KindGatesExempted that the log has.
+	ExemptedAt map[string]time.Time `json:"exempted_at,omitempty"`
 	// Departed is the enrolment that ended last, until Origins has a copy of its ROAs.
 	Departed    Enrolment    `json:"departed,omitzero"`
 	Origins     Origins      `json:"origins,omitzero"`

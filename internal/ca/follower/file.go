@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"slices"
 
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/durable"
@@ -29,6 +30,8 @@ type fileHeader struct {
 	Version int    `json:"version"`
 	ASN     uint32 `json:"asn"`
 	Epoch   uint64 `json:"epoch"`
+	// Kinds is the ledger.Query.Kinds that selected the entries.
+	Kinds []ledger.Kind `json:"kinds,omitempty"`
 }
 
 // loadCopy returns the entries before the first damaged line. The repository has the others.
@@ -52,6 +55,9 @@ func (c *cacheFile) loadCopy(query ledger.Query) publication.LedgerCopy {
 		entries = append(entries, entry)
 	}
 	state := new(ledger.State).ApplyEntries(entries...)
+	if !slices.Equal(header.Kinds, query.Kinds) {
+		header.Epoch = 0 // The first read then starts at position 0, and pushes the entries that the repository lacks.
+	}
 	// The first saveCopy replaces the file, which removes a damaged line.
 	return publication.LedgerCopy{Query: query, Epoch: header.Epoch, Position: state.GetPosition(), State: state, IsUnconfirmed: true}
 }
@@ -62,7 +68,7 @@ func (c *cacheFile) saveCopy(latest publication.LedgerCopy) (err error) {
 	isReplaced := c.epoch != latest.Epoch || c.restartCount != latest.RestartCount
 	if isReplaced {
 		c.position = 0
-		err = encoder.Encode(fileHeader{fileVersion, c.asn, latest.Epoch})
+		err = encoder.Encode(fileHeader{fileVersion, c.asn, latest.Epoch, latest.Query.Kinds})
 	}
 	entries, position := latest.State.ListEntries(ledger.Query{After: c.position}, math.MaxInt)
 	for _, entry := range entries {

@@ -133,3 +133,13 @@ func TestStandbyPushesItsLostEntriesAndThenFollowsTheNewEpoch(t *testing.T) {
 	startFollower(t, repository, path)
 	require.True(t, isQuarantined(repository.state, "r1") && isQuarantined(repository.state, "r2"))
 }
+
+func TestFileWithOtherKindsKeepsItsEntriesAndIsReadAgain(t *testing.T) {
+	file, query := &cacheFile{path: filepath.Join(t.TempDir(), "ledger")}, ledger.Query{Kinds: []ledger.Kind{ledger.KindRootRetired}}
+	state := new(ledger.State).ApplyEntries(ledger.Entry{Kind: ledger.KindRootRetired, SKI: model.SKI{1}})
+	require.NoError(t, file.saveCopy(publication.LedgerCopy{Query: query, Epoch: 7, State: state}))
+	require.EqualValues(t, 7, file.loadCopy(query).Epoch)
+	loaded := file.loadCopy(ledger.Query{Kinds: ledger.FederationKinds})
+	require.Zero(t, loaded.Epoch)
+	require.Equal(t, 1, loaded.State.CountEntries())
+}
