@@ -21,6 +21,8 @@ type LoadedConfig struct {
 	*Config
 	// Version is what the file and its roa_file say about the member's state.
 	Version memberlog.Version
+	// BlankROAFileError refuses a reload and `ca apply-config`. A CA that starts with it keeps its published ROAs.
+	BlankROAFileError error
 }
 
 // RouterRemoval decommissions a router, also at a start. The absence of a [[router]] table does not,
@@ -28,7 +30,7 @@ type LoadedConfig struct {
 type RouterRemoval struct {
 	// Name is the router's name.
 	Name string `toml:"name"`
-	// Time is when it was decommissioned.
+	// Time is when it was decommissioned. The table does not end an enrolment of a later time.
 	Time time.Time `toml:"time"`
 }
 
@@ -48,5 +50,5 @@ func newLoadedConfig(settings *Config) *LoadedConfig {
 	for _, removal := range settings.RemovedRouters {
 		version.Removals = append(version.Removals, memberlog.Removal(removal))
 	}
-	return &LoadedConfig{settings, version}
+	return &LoadedConfig{Config: settings, Version: version}
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -353,4 +354,39 @@ func (f *fixture) readLastLogIndex() uint64 {
 	var status api.RepoStatus
 	require.NoError(f.t, f.operator.Get(f.t.Context(), f.replica.formatURL(api.PathRepoStatus), &status))
 	return status.LastLogIndex
+}
+
+func TestApplyConfigIsRefusedAfterAStartWithABlankROAFile(t *testing.T) {
+	path, content := filepath.Join(t.TempDir(), "roas.txt"), []byte(testPrefix.String()+"\n")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	f := startFixture(t, 1, func(settings *ca.Config) { settings.ROAFile = config.Path(path) })
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	f.restartMember(false)
+	require.ErrorContains(t, f.postRequest(api.PathConfigApply, nil, nil), path)
+	require.Contains(t, f.waitForAlarm("roa_file_blank").Text, path)
+
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, f.reloadMember())
+	var result api.ConfigChanges
+	require.NoError(t, f.postRequest(api.PathConfigApply, nil, &result))
+	require.Empty(t, result.Changes)
+}
+
+func TestStandbyStartKeepsARouterThatWasEnrolledAfterItsRemovalTable(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	standby, settings := f.startStandby()
+	routers := settings.Routers
+	settings.Routers, settings.RemovedRouters = nil, []ca.RouterRemoval{{Name: "r1", Time: time.Now()}}
+	for _, f.memberSettings.Routers = range [][]ca.RouterConfig{nil, routers} {
+		require.NoError(t, f.reloadMember())
+	}
+	f.waitUntilIdle()
+	f.synchronizeStandby(standby)
+	standby.stopDaemon()
+	standby.startDaemon()
+	f.waitUntil("the standby reports that its file lacks the enrolled router", func() bool {
+		var health daemon.Health
+		_ = f.operator.Get(t.Context(), standby.formatURL(daemon.HealthPath), &health)
+		return slices.ContainsFunc(health.Alarms, func(alarm daemon.Alarm) bool { return strings.Contains(alarm.Text, "decommission router r1") })
+	})
 }

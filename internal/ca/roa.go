@@ -48,7 +48,7 @@ func (f *loadedFiles) loadPayloads() (err error) {
 		payloads, err = ReadROAFile(f.ROAFile.String(), f.ASN)
 	}
 	if errors.Is(err, config.ErrBlankList) {
-		f.blankROAFileError = err
+		f.BlankROAFileError = err
 	} else if err != nil {
 		return err
 	}
@@ -65,8 +65,8 @@ func (f *loadedFiles) loadPayloads() (err error) {
 
 // checkROAs returns an error unless roa_file has content and every new payload can be published.
 func (f *loadedFiles) checkROAs() error {
-	if f.blankROAFileError != nil {
-		return f.blankROAFileError
+	if f.BlankROAFileError != nil {
+		return f.BlankROAFileError
 	}
 	for _, payload := range f.Version.ROAs.RemovePayloads(f.previous.ROAs) {
 		if !f.issuer.Certificate.Resources.ContainsPrefix(payload.Prefix) {

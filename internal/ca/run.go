@@ -64,8 +64,6 @@ type Node struct {
 type loadedFiles struct {
 	*LoadedConfig
 	issuer *rpki.Issuer
-	// blankROAFileError refuses a reload. A CA that starts with it keeps its published ROAs.
-	blankROAFileError error
 	// What previous has need not be within the resources: the CA stores a certificate without a removed prefix or ASN by itself.
 	previous memberlog.Version
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/base/clock"
 )
 
 // Removal is a [[removed_router]] table.
@@ -31,7 +32,7 @@ func (a Author) PlanReload(state State, applied, file Version) (events []authori
 			events = append(events, a.EnrolRouter(mergeRouter(state, previous, router))...)
 		}
 	}
-	for _, name := range listRemovedNames(applied, file) {
+	for _, name := range listRemovedNames(state, applied, file) {
 		events = append(events, a.RemoveRouter(name))
 	}
 	events = append(events, a.changeROAs(roaChange{
@@ -63,7 +64,9 @@ func mergeRouter(state State, previous, next Router) Router {
 }
 
 // listRemovedNames returns the routers that file does not list, and whose table it has lost or whose Removal it has gained.
-func listRemovedNames(applied, file Version) (names []string) {
+// It omits a router that was enrolled after its latest Removal: each host's file has its own, and may be applied much later.
+func listRemovedNames(state State, applied, file Version) (names []string) {
+	removalTimes := map[string]time.Time{}
 	for _, router := range applied.Routers {
 		names = append(names, router.Name)
 	}
@@ -71,10 +74,15 @@ func listRemovedNames(applied, file Version) (names []string) {
 		isSame := func(other Removal) bool { return other.Name == removal.Name && other.Time.Equal(removal.Time) }
 		if !slices.ContainsFunc(applied.Removals, isSame) {
 			names = append(names, removal.Name)
+			removalTimes[removal.Name] = clock.SelectLater(removalTimes[removal.Name], removal.Time)
 		}
 	}
 	slices.Sort(names)
-	return slices.DeleteFunc(slices.Compact(names), file.Routers.HasRouter)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
+		enrolled, _ := state.Routers.FindRouter(name)
+		removedAt, hasRemoval := removalTimes[name]
+		return file.Routers.HasRouter(name) || hasRemoval && removedAt.Before(enrolled.EnrolledAt)
+	})
 }
 
 // PlanStart is PlanReload for the tables, payloads and freeze that file has gained. Anything else may be the result of an outdated
@@ -107,7 +115,7 @@ func (a Author) PlanReplacement(state State, file Version) []authority.Event {
 func (r Routers) selectConfigured(file Version) (selected Routers) {
 	for _, router := range r {
 		if !router.IsRequested || file.Routers.HasRouter(router.Name) {
-			router.IsRequested = false
+			router.IsRequested, router.EnrolledAt = false, time.Time{}
 			selected = append(selected, router)
 		}
 	}

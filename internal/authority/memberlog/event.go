@@ -2,6 +2,7 @@ package memberlog
 
 import (
 	"encoding/json"
+	"time"
 
 	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/ledger"
@@ -43,6 +44,8 @@ func decodeData[T any](event authority.Event) (data T) {
 type Author struct {
 	Member uint32
 	Actor  string
+	// Now, if set, returns the time of a decision.
+	Now func() time.Time
 }
 
 func (a Author) newEntry(kind ledger.Kind, routerName string) ledger.Entry {
@@ -51,6 +54,9 @@ func (a Author) newEntry(kind ledger.Kind, routerName string) ledger.Entry {
 
 // EnrolRouter returns the events that add router or replace its settings. The first ends a decommissioning in the ledger.
 func (a Author) EnrolRouter(router Router) []authority.Event {
+	if a.Now != nil {
+		router.EnrolledAt = a.Now().UTC()
+	}
 	return []authority.Event{
 		{Entry: a.newEntry(ledger.KindRecommissioned, router.Name)}, newEvent(a.newEntry(KindRouterEnrolled, router.Name), router),
 	}

@@ -111,5 +111,5 @@ func (Fold) RebaseEvent(lost authority.Event, later []authority.Event) []authori
 			change.Added, change.Removed = change.Added.RemovePayloads(named), change.Removed.RemovePayloads(named)
 		}
 	}
-	return Author{lost.Member, lost.Actor}.changeROAs(change)
+	return Author{Member: lost.Member, Actor: lost.Actor}.changeROAs(change)
 }

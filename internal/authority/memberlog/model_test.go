@@ -19,8 +19,8 @@ import (
 )
 
 var (
-	configuration = Author{64500, ActorConfiguration}
-	operator      = Author{64500, "pathseal://as64500/operator/ann"}
+	configuration = Author{Member: 64500, Actor: ActorConfiguration}
+	operator      = Author{Member: 64500, Actor: "pathseal://as64500/operator/ann"}
 	routerNames   = []string{"r1", "r2", "r3"}
 	testPayloads  = []Payload{
 		createPayload("0.0.0.0/0", 0, 0), createPayload("192.0.2.0/24", 24, 64500), createPayload("192.0.2.0/24", 32, 64500),
@@ -241,6 +241,21 @@ func TestOnlyANewRemovalTableDecommissionsARouterAtAStart(t *testing.T) {
 	require.Empty(t, state.ApplyEvents(events).Routers)
 	events, _ = configuration.PlanStart(state, applied, file)
 	require.Empty(t, events, "the router has been enrolled again")
+}
+
+func TestRemovalTableDoesNotUndoALaterEnrolment(t *testing.T) {
+	enrolAt := func(state State, second int64) State {
+		author := Author{Now: func() time.Time { return time.Unix(second, 0) }}
+		return state.ApplyEvents(author.EnrolRouter(Router{Name: "r1"}))
+	}
+	state, applied := enrolAt(enrolAt(State{}, 10), 20), Version{Routers: Routers{{Name: "r1"}}}
+	require.Empty(t, DescribeDifferences(state, applied))
+	for second, expectedCount := range map[int64]int{9: 1, 11: 0} {
+		file := Version{Removals: []Removal{{"r1", time.Unix(second, 0)}}}
+		events, _ := configuration.PlanStart(state, applied, file)
+		require.Len(t, state.ApplyEvents(events).Routers, expectedCount, "start")
+		require.Len(t, state.ApplyEvents(configuration.PlanReload(state, applied, file)).Routers, expectedCount, "reload")
+	}
 }
 
 func FuzzDecodeState(f *testing.F) {

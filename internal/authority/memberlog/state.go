@@ -7,6 +7,7 @@ package memberlog
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -23,6 +24,8 @@ type Router struct {
 	External    bool   `json:"external,omitempty"`
 	// IsRequested means that a request has enrolled the router, so no file needs to list it.
 	IsRequested bool `json:"is_requested,omitempty"`
+	// EnrolledAt is when the current enrolment was decided, or zero if that is unknown. A change of settings keeps it.
+	EnrolledAt time.Time `json:"enrolled_at,omitzero"`
 }
 
 // Routers is sorted by name, and immutable.
@@ -53,6 +56,9 @@ func (r Routers) HasRouter(name string) bool {
 }
 
 func (r Routers) storeRouter(router Router) Routers {
+	if enrolled, isEnrolled := r.FindRouter(router.Name); isEnrolled {
+		router.EnrolledAt = enrolled.EnrolledAt
+	}
 	others := r.removeRouter(router.Name)
 	index, _ := others.findIndex(router.Name)
 	return slices.Concat(others[:index], Routers{router}, others[index:])

@@ -34,6 +34,8 @@ const (
 	alarmConfigNotSaved = "config_not_saved"
 	// alarmLogNotSaved (warning) means that the copy of the member's log cannot be written. Action: Free space, or repair the disk.
 	alarmLogNotSaved = "log_not_saved"
+	// alarmROAFileBlank (warning) means that `roa_file` was blank at the start. Its ROAs stay published. Action: Restore the file and reload.
+	alarmROAFileBlank = "roa_file_blank"
 
 	// reloadCommitTimeout is how long a reload waits for the repository. It also succeeds without it.
 	reloadCommitTimeout = 3 * time.Second
@@ -50,6 +52,8 @@ type hostLog struct {
 	// queued wakes runSubmissions, and changed runComparisons.
 	queued, changed chan struct{}
 	file            atomic.Pointer[memberlog.Version]
+	// blankFile is the first value of file if roa_file was blank. That version says nothing about the ROAs that it lacks.
+	blankFile *memberlog.Version
 	// movedNames lists the routers whose address in file is known to be wrong.
 	movedNames atomic.Pointer[[]string]
 
@@ -64,7 +68,7 @@ type hostLog struct {
 // openHostLog submits what a start may submit. A host that has applied no version adopts its file.
 func openHostLog(n *ca.Node) (h *hostLog, err error) {
 	h = &hostLog{
-		node: n, author: memberlog.Author{Member: n.Settings.ASN, Actor: memberlog.ActorConfiguration},
+		node: n, author: memberlog.Author{Member: n.Settings.ASN, Actor: memberlog.ActorConfiguration, Now: time.Now},
 		queued: make(chan struct{}, 1), changed: make(chan struct{}, 1),
 		appliedFile: ca.NewStateFile[ca.AppliedVersion](n.Settings, ca.AppliedVersionFileName, n.Daemon.Alarms, alarmConfigNotSaved),
 	}
@@ -83,6 +87,10 @@ func openHostLog(n *ca.Node) (h *hostLog, err error) {
 	}
 	file := n.GetLoadedConfig().Version
 	h.file.Store(&file)
+	if err := n.GetLoadedConfig().BlankROAFileError; err != nil {
+		h.blankFile = &file
+		ca.SetErrorAlarm(n.Daemon.Alarms, alarmROAFileBlank, daemon.SeverityWarning, err)
+	}
 	h.movedNames.Store(new([]string))
 	if h.applied.EnrolmentSKI != n.GetEnrolmentSKI() {
 		h.applied = ca.AppliedVersion{EnrolmentSKI: n.GetEnrolmentSKI(), Version: file}
@@ -145,6 +153,7 @@ func (h *hostLog) applyReload(ctx context.Context, file memberlog.Version) error
 		return err
 	}
 	h.file.Store(&file)
+	h.node.Daemon.Alarms.Clear(alarmROAFileBlank)
 	h.waitForOutbox(ctx, reloadCommitTimeout)
 	notify.Send(h.changed)
 	return nil
@@ -167,6 +176,9 @@ func (h *hostLog) waitForOutbox(ctx context.Context, timeout time.Duration) bool
 func (h *hostLog) handleReplacement(request *http.Request) (api.ConfigChanges, error) {
 	if h.node.IsHosted() {
 		return api.ConfigChanges{}, httpapi.Errorf(http.StatusBadRequest, "a hosted CA has no configuration to apply; nothing was changed")
+	}
+	if err := h.node.GetLoadedConfig().BlankROAFileError; err != nil {
+		return api.ConfigChanges{}, httpapi.Errorf(http.StatusPreconditionFailed, "restore roa_file and reload; nothing was changed: %w", err)
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -228,7 +240,11 @@ func (h *hostLog) runComparisons(ctx context.Context) error {
 			slices.Equal(state.Routers, compared.Routers) && movedNames == comparedNames && state.ASPAs.Equal(compared.ASPAs)
 		if isKnown && !isCompared {
 			compared, comparedFile, comparedNames = state, file, movedNames
-			differences := memberlog.DescribeDifferences(state, ignoreAddresses(state, *file, *movedNames))
+			expected := ignoreAddresses(state, *file, *movedNames)
+			if file == h.blankFile {
+				expected.ROAs = expected.ROAs.AddPayloads(state.ROAs)
+			}
+			differences := memberlog.DescribeDifferences(state, expected)
 			h.node.SetListAlarm(alarmConfigDiffers, "the configuration differs from the member's state, which stays in force; correct the file and "+
 				"reload, or run 'pathseal ca apply-config "+h.node.Daemon.Name+"' to", differences)
 		}

@@ -200,7 +200,7 @@ func (m *joinServer) useToken(request *http.Request, input api.JoinRequest, key 
 		RevokesEarlier: leaf.SupersedesEarlier,
 	}
 	use.Address, _, _ = net.SplitHostPort(request.RemoteAddr)
-	author := memberlog.Author{Member: m.Settings.ASN, Actor: token.CreatedBy}
+	author := memberlog.Author{Member: m.Settings.ASN, Actor: token.CreatedBy, Now: time.Now}
 	err = m.commitPlan(request.Context(), func(state memberlog.State) (events []authority.Event, err error) {
 		if token, err = m.checkToken(state, input, key); err != nil || token.Use != nil {
 			return nil, err

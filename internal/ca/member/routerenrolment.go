@@ -5,10 +5,8 @@ import (
 	"net/http"
 
 	"pathseal.example/pathseal/internal/authority"
-	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/node/api"
-	"pathseal.example/pathseal/internal/node/httpapi"
 )
 
 // listEnrolledRouters returns the routers of the state. One that this host's file lists with the same kind has that file's commands,
@@ -68,7 +66,7 @@ func (m *member) recommissionRouter(request *http.Request, input api.RolloverReq
 	if !isListed || isEnrolled || input.Emergency {
 		return nil
 	}
-	events := memberlog.Author{Member: m.Settings.ASN, Actor: httpapi.GetCaller(request).String()}.EnrolRouter(router)
+	events := m.newAuthor(request).EnrolRouter(router)
 	events[0].Reason, events[0].Basis = input.Reason, *input.Position
 	return m.log.commitRequest(request.Context(), events...)
 }

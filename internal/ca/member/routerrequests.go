@@ -25,7 +25,7 @@ func (m *member) registerRouterRequests() {
 }
 
 func (m *member) newAuthor(request *http.Request) memberlog.Author {
-	return memberlog.Author{Member: m.Settings.ASN, Actor: httpapi.GetCaller(request).String()}
+	return memberlog.Author{Member: m.Settings.ASN, Actor: httpapi.GetCaller(request).String(), Now: time.Now}
 }
 
 // readLatestState returns a state with every change that was acknowledged before the call, also by a successor of this CA.
