@@ -26,7 +26,7 @@ func (c Cycle) ExpiryMargin() time.Duration { return 3 * time.Duration(c) }
 // before the router sends it a ROUTE-REFRESH.
 func (c Cycle) DrainStallTimeout() time.Duration { return time.Duration(c) }
 
-// SessionLinger is how long an ended BGPsec session still links its routers in one island: with the default
+// SessionLinger is the least time for which an ended BGPsec session still links its routers in one island: with the default
 // timers, the other end has then noticed the failure and dropped its retained routes.
 func (c Cycle) SessionLinger() time.Duration { return c.DefaultHoldTime() + c.DefaultRestartTime() }
 

@@ -237,7 +237,7 @@ func (a *Aggregator) addSummarizedReport(report api.RouterReport, summary answer
 	record.degradedSet = internASNs(report.DegradedASNs)
 	hasNewSessions := !isSameProcess || !haveSameSessions(previous.getDetails(), record.getDetails())
 	if hasNewSessions {
-		record.updateSessions(&previous, a.cycle.SessionLinger())
+		record.updateSessions(&previous, a.getSessionLinger(&previous))
 	}
 	a.isTopologyOutdated = a.isTopologyOutdated || hasNewSessions || !record.wasResponsive
 	a.areReportsOutdated = a.areReportsOutdated || previous.summary.through != summary.through ||

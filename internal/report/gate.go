@@ -105,16 +105,20 @@ func (s *snapshot) isFederationReporting() bool {
 // appendIndexes appends the routers that the gate covers, and adds to the evidence those that make their extent unknown.
 func (e *gateEvaluation) appendIndexes(indexes []*routerIndex, covered scope) []*routerIndex {
 	if covered.signer.name == "" || e.isWarmingUp {
-		for reporterID := range e.nonReportingIDs {
-			if !e.isExempt(reporterID) {
-				e.evidence.NonReportingCount++
-			}
-		}
+		e.countNonReportingRouters()
 		return append(indexes, e.indexMembers(e.federation))
 	}
 	awaitsSilent := e.query.Silent == api.SilentAwaited
 	signer := e.findEnrolledVertex(covered.signer)
-	for _, owner := range e.listIslands(covered) {
+	isStage := e.query.Probe.ProbeRound == 0 && !e.query.FreshOnly
+	islands := e.listIslands(covered)
+	if reporterID := covered.signer.computeReporterID(); isStage && signer != nil && signer.hasUnknownSessions() {
+		islands = []*island{e.allIslands}
+		e.countNonReportingRouters()
+	} else if e.nonReportingIDs[reporterID] && !e.isExempt(reporterID) {
+		e.evidence.NonReportingCount++
+	}
+	for _, owner := range islands {
 		if e.query.Silent != "" {
 			e.addDegradedRouters(owner, signer)
 		}
@@ -124,10 +128,6 @@ func (e *gateEvaluation) appendIndexes(indexes []*routerIndex, covered scope) []
 		}
 		e.addRouters(&e.evidence.NonReporting, &e.evidence.NonReportingCount, owner.hiding, e.describeHidingRouter)
 	}
-	if reporterID := covered.signer.computeReporterID(); e.nonReportingIDs[reporterID] && !e.isExempt(reporterID) {
-		e.evidence.NonReportingCount++
-	}
-	isStage := e.query.Probe.ProbeRound == 0 && !e.query.FreshOnly
 	if signer != nil && signer.role != roleMember && (isStage || !e.hasStopped(signer)) {
 		indexes = append(indexes, e.indexSigner(signer, !awaitsSilent))
 		if signer.isOverdue && !signer.isExempt {
@@ -135,6 +135,14 @@ func (e *gateEvaluation) appendIndexes(indexes []*routerIndex, covered scope) []
 		}
 	}
 	return indexes
+}
+
+func (e *gateEvaluation) countNonReportingRouters() {
+	for reporterID := range e.nonReportingIDs {
+		if !e.isExempt(reporterID) {
+			e.evidence.NonReportingCount++
+		}
+	}
 }
 
 // addDegradedRouters holds a scheduled stage gate for the routers that only ended sessions link to the island, if their caches

@@ -59,10 +59,15 @@ func (s *routerState) getLastClaimTime(entry *session) time.Time {
 	return entry.lastClaimedAt
 }
 
+// getSessionLinger returns how long an ended session of the router still links it to the peer.
+func (a *Aggregator) getSessionLinger(router *routerState) time.Duration {
+	return max(a.cycle.SessionLinger(), router.getDetails().SessionLinger)
+}
+
 func haveSameSessions(x, y *api.RouterDetails) bool {
 	return slices.Equal(x.PeerIDs, y.PeerIDs) && slices.Equal(x.RelayFlags, y.RelayFlags) &&
 		slices.Equal(x.RetainedPeerIDs, y.RetainedPeerIDs) && slices.Equal(x.FormerPeerIDs, y.FormerPeerIDs) &&
-		slices.Equal(x.TimedOutPeerIDs, y.TimedOutPeerIDs)
+		slices.Equal(x.TimedOutPeerIDs, y.TimedOutPeerIDs) && x.HasPendingSessions == y.HasPendingSessions
 }
 
 // updateSessions follows a new report. It keeps for linger the sessions that a restart has made

@@ -47,6 +47,8 @@ type island struct {
 type snapshot struct {
 	*topology
 	federation, unknownExtent *island
+	// allIslands is their union, which stands for the island of a signer whose sessions are not known. No probe addresses it.
+	allIslands *island
 	// isWarmingUp means that routers may yet have to repeat their reports to a new leader.
 	isWarmingUp bool
 	// successors holds, for each component of the previous snapshot, those that its reporting routers now belong to.
@@ -95,6 +97,7 @@ func limitInterval(interval time.Duration) time.Duration {
 // refreshReports takes over the latest reports, which have not changed the topology, and discards the indexes.
 func (s *snapshot) refreshReports(now time.Time) {
 	var interval time.Duration
+	s.allIslands = &island{vertices: s.federation.vertices, hiding: s.unknownExtent.hiding}
 	for _, v := range s.federation.vertices {
 		owner := v.component.island
 		if v == owner.vertices[0] {
@@ -102,7 +105,7 @@ func (s *snapshot) refreshReports(now time.Time) {
 		}
 		v.routerState = v.record.routerState
 		if v.role == roleNone && v.isAwaitable() && len(v.report.DegradedASNs) > 0 {
-			owner.degraded = append(owner.degraded, v)
+			owner.degraded, s.allIslands.degraded = append(owner.degraded, v), append(s.allIslands.degraded, v)
 		}
 		interval += refreshIntervalPerRouter + time.Duration(len(v.report.Answers)+len(v.summary.zeros)/zerosPerAnswer)*refreshIntervalPerAnswer
 	}

@@ -327,7 +327,7 @@ func (t *topology) hasOutlivedReports(v, witness *vertex, entry *session) bool {
 	limit := 2*t.cycle.PollInterval() + max(t.cycle.DefaultHoldTime(), v.getDetails().HoldTime, witness.getDetails().HoldTime)
 	lastClaimedAt := witness.getLastClaimTime(entry)
 	if lastClaimedAt.IsZero() && entry.expiresAt.IsZero() { // It ended before this leader's term, but recently enough to be listed.
-		maxAge := t.cycle.SessionLinger()
+		maxAge := t.getSessionLinger(&witness.routerState)
 		if entry.state == sessionRetained {
 			maxAge = max(maxAge, t.cycle.FreshnessLimit())
 		}
@@ -354,6 +354,11 @@ func (t *topology) assignRole(v *vertex) {
 	if v.isOverdue && (v.isRetained || v.role == roleDormant) {
 		t.forEachPeer(v, sessionEstablished, func(peer *vertex) { linkVertices(v, peer) })
 	}
+}
+
+// hasUnknownSessions reports whether the router has stopped or is starting, so that its next signatures may reach any island.
+func (v *vertex) hasUnknownSessions() bool {
+	return !v.isReporting() || v.getDetails().HasPendingSessions
 }
 
 // hidesRouters reports whether the router may have sessions that no report shows.

@@ -34,14 +34,14 @@ func (r *router) listOutputs() (outputs []drain.Output) {
 }
 
 // completeDetails returns a copy of progress, which may be nil, with the current state of the key and the peers.
-func (r *router) completeDetails(progress *api.RouterDetails, startedAt time.Time) *api.RouterDetails {
+func (r *router) completeDetails(progress *api.RouterDetails, startedAt time.Time, offeredAt time.Duration) *api.RouterDetails {
 	var details api.RouterDetails
 	if progress != nil {
 		details = *progress
 	}
 	details.SigningSKI, details.StartedAt = r.signing.getState().getSKI(), startedAt
 	details.HasStandardView = !r.viewClient.HasPathsealCache()
-	r.addSessions(&details)
+	r.addSessions(&details, offeredAt)
 	details.StalledPeers = r.listStalledPeers()
 	return &details
 }

@@ -9,7 +9,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
 )
 
 func TestReportListsEstablishedAndEndedSessionsAtOnce(t *testing.T) {
@@ -50,4 +53,25 @@ func TestRestartedRouterReportsTheSessionsOfItsPreviousProcess(t *testing.T) {
 		report := h.getReport()
 		return report.Incarnation != previousIncarnation && report.Details != nil && slices.Equal(report.Details.FormerPeerIDs, []uint64{0})
 	})
+}
+
+func TestStartingRouterReportsPendingSessionsUntilEachPeerHasConnected(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.startRouter()
+	h.publishKeys(h.key)
+	assert.True(t, h.getReport().Details.HasPendingSessions)
+	h.deliverKey(h.key)
+	h.connectPeer(upstreamASN, true)
+	h.connectPeer(legacyASN, false)
+	waitForValue(t, "established peers", 1, func() int { return len(h.getReport().Details.PeerIDs) })
+	assert.True(t, h.getReport().Details.HasPendingSessions)
+	h.connectPeer(signedASN, true)
+	waitForValue(t, "whether sessions are pending", false, func() bool { return h.getReport().Details.HasPendingSessions })
+}
+
+func TestSessionLingersForTheConfiguredTimers(t *testing.T) {
+	r := &router{cycle: model.Cycle(10 * time.Minute), config: &Config{}}
+	r.config.HoldTime, r.config.RestartTime = new(config.Duration(90*time.Second)), config.Duration(5*time.Minute)
+	assert.True(t, r.isLingering(clock.Now()-6*time.Minute))
+	assert.False(t, r.isLingering(clock.Now()-7*time.Minute))
 }

@@ -47,8 +47,21 @@ func (l *link) hasPathFailed() bool {
 	return l.session.HasHoldTimerExpired() || l.session.HasBFDFailed() || errors.Is(l.session.Err(), errLinkDown)
 }
 
+// hasPendingSession reports whether the peer has had no BGPsec session, and has none without BGPsec that will stay so.
+func (p *peer) hasPendingSession() bool {
+	history := p.sessions.Load()
+	return history.lastBGPsec == nil && !p.router.peerStates.getState(p.config.Name).IsShutDown &&
+		(history.link == nil || !history.link.carriesBGPsec() && history.link.needsRenegotiation())
+}
+
 // addSessions adds the BGPsec sessions from which the repository derives the islands.
-func (r *router) addSessions(details *api.RouterDetails) {
+// offeredAt is the value of clock.Now since which the router has accepted BGPsec sessions.
+func (r *router) addSessions(details *api.RouterDetails, offeredAt time.Duration) {
+	// This is read first, so that a session which has just been established is pending or listed.
+	details.HasPendingSessions = r.isLingering(offeredAt) && r.peers.findPeer((*peer).hasPendingSession) != nil
+	if linger := r.getSessionLinger(); linger > r.cycle.SessionLinger() {
+		details.SessionLinger = linger
+	}
 	isRelay, isRetained, isClosed := map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}
 	for id, endedAt := range r.previousSessions {
 		if r.isLingering(endedAt) {
@@ -100,10 +113,9 @@ func (r *router) addSessions(details *api.RouterDetails) {
 
 // MayHaveLostSession implements drain.Router.
 func (r probedRouter) MayHaveLostSession() bool {
-	lingerStart := clock.Now() - r.cycle.SessionLinger()
-	return r.hasRunBefore && r.startedAt > lingerStart || slices.ContainsFunc(r.peers.listPeers(), func(p *peer) bool {
+	return r.hasRunBefore && r.isLingering(r.startedAt) || slices.ContainsFunc(r.peers.listPeers(), func(p *peer) bool {
 		ended := p.sessions.Load().lastBGPsec
-		return ended != nil && ended.endedAt > lingerStart
+		return ended != nil && r.isLingering(ended.endedAt)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -40,14 +41,19 @@ func (r *router) reportView(applied *view.View) {
 // sendReports sends the router's soft state when it changes, and every 0.1 cycle as a heartbeat.
 func (r *router) sendReports(ctx context.Context) error {
 	incarnation := rand.Uint64() //nolint:gosec // It tells process starts apart and is no secret.
-	startedAt := time.Now().UTC()
+	startedAt, offeredAt, wasOffering := time.Now().UTC(), time.Duration(0), false
 	var details *api.RouterDetails
 	for sequence := uint64(1); ; sequence++ {
 		r.report.mutex.Lock()
 		report := r.report.latest
 		r.report.mutex.Unlock()
+		isOffering := !r.awaitsView() && r.signing.getState().offersBGPsec
+		if !isOffering || !wasOffering {
+			offeredAt = clock.Now()
+		}
+		wasOffering = isOffering
 		// The details are read after the answers, so they show any fallback that an answer of zero is due to.
-		if current := r.completeDetails(report.Details, startedAt); !reflect.DeepEqual(current, details) {
+		if current := r.completeDetails(report.Details, startedAt, offeredAt); !reflect.DeepEqual(current, details) {
 			details = current
 		}
 		report.Incarnation, report.Sequence = incarnation, sequence

@@ -43,8 +43,14 @@ func (r *router) loadSessions() sessionEnds {
 	return ends
 }
 
+// getSessionLinger returns how long after a session's end the peer may have its routes: it notices the end
+// within the hold time, and then retains them for the restart time.
+func (r *router) getSessionLinger() time.Duration {
+	return max(r.cycle.SessionLinger(), r.config.HoldTime.Duration()+r.config.RestartTime.Duration())
+}
+
 func (r *router) isLingering(endedAt time.Duration) bool {
-	return endedAt > clock.Now()-r.cycle.SessionLinger()
+	return endedAt > clock.Now()-r.getSessionLinger()
 }
 
 // listSessionEnds returns the BGPsec sessions that are established or linger.

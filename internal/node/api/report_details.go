@@ -23,10 +23,14 @@ type RouterDetails struct {
 	RelayFlags []byte `json:"relay_flags,omitempty"`
 	// RetainedPeerIDs lists the peers whose routes the router retains from an ended BGPsec session.
 	RetainedPeerIDs []uint64 `json:"retained_peer_ids,omitempty"`
-	// FormerPeerIDs lists the peers whose BGPsec session has ended within model.Cycle.SessionLinger.
+	// FormerPeerIDs lists the peers whose BGPsec session has ended within the longer of model.Cycle.SessionLinger and SessionLinger.
 	FormerPeerIDs []uint64 `json:"former_peer_ids,omitempty"`
 	// TimedOutPeerIDs lists those of them whose session ended by the hold timer, BFD or the loss of the link.
 	TimedOutPeerIDs []uint64 `json:"timed_out_peer_ids,omitempty"`
+	// HasPendingSessions means that the router has just started to offer BGPsec, and that a configured peer may yet answer that.
+	HasPendingSessions bool `json:"has_pending_sessions,omitempty"`
+	// SessionLinger is the router's hold time plus its restart time, if that exceeds model.Cycle.SessionLinger.
+	SessionLinger time.Duration `json:"session_linger_ns,omitempty"`
 	// SigningSKI is the key with which the router signs, or zero. StartedAt is the start of its process.
 	SigningSKI model.SKI `json:"signing_ski,omitzero"`
 	StartedAt  time.Time `json:"started_at,omitzero"`

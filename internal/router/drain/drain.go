@@ -59,7 +59,7 @@ type Router interface {
 	GetUsages([]api.Probe) []Usage
 	// ListSessions returns the sessions that carry BGPsec in either direction.
 	ListSessions() []Session
-	// MayHaveLostSession reports whether the router has restarted, or such a session has ended, within model.Cycle.SessionLinger.
+	// MayHaveLostSession reports whether the router has restarted, or such a session has ended, so recently that a peer may have its routes.
 	MayHaveLostSession() bool
 }
 
