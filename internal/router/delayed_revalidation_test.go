@@ -33,6 +33,7 @@ type originValidator struct {
 func (*originValidator) FindKey(model.KeyID) (*ingress.Key, bool) { return nil, false }
 
 func (*originValidator) GetASPAs() *aspa.Table                            { return nil }
+func (*originValidator) MayNetworkSign(uint32) bool                       { return true }
 func (*originValidator) RejectsPathKey(model.KeyID, time.Duration) bool   { return false }
 func (*originValidator) ProvesKeyMissing(model.KeyID, time.Duration) bool { return true }
 

@@ -18,7 +18,7 @@ import (
 // This file tells Pathseal peers which keys are revoked, and tells each sender whether the router may have missed a revocation.
 
 const (
-	// maxAnnouncedKeyCount bounds the missing keys that the router names.
+	// maxAnnouncedKeyCount bounds the missing keys that the router names to every peer.
 	maxAnnouncedKeyCount = fallback.MaxKeyCount / 2
 	// missingKeyChangesPerTimeout bounds how often a peer's list causes a search of the table within one refresh timeout.
 	missingKeyChangesPerTimeout = 8
@@ -41,23 +41,26 @@ func newMissingKeyExchange() *missingKeyExchange {
 	return &missingKeyExchange{changed: make(chan struct{}, 1), applied: make(chan struct{}), received: fallback.MissingKeys{}}
 }
 
-// listMissingKeys returns, sorted, the latest keys under which the router accepts no route. Compromised ones take precedence.
-func (s *validationSnapshot) listMissingKeys() []model.KeyID {
-	ids := s.view.ListRevokedKeys(maxAnnouncedKeyCount / 2)
-	ids = append(ids, slices.DeleteFunc(s.view.ListRetiredKeys(maxAnnouncedKeyCount-len(ids)+len(s.retired)), s.isRetired)...)
-	return sortedset.New(ids[:min(len(ids), maxAnnouncedKeyCount)], model.KeyID.Compare)
+// listMissingKeys returns the latest keys under which the router accepts no route. Compromised ones come first.
+// selected is s.view, or a part of it.
+func (s *validationSnapshot) listMissingKeys(selected *view.View, maxRevokedCount, maxCount int) []model.KeyID {
+	ids := selected.ListRevokedKeys(maxRevokedCount)
+	ids = append(ids, slices.DeleteFunc(selected.ListRetiredKeys(maxCount-len(ids)+len(s.retired)), s.isRetired)...)
+	return ids[:min(len(ids), maxCount)]
 }
 
-// listNamedKeys adds the peer's own keys that are about to expire, since a standard cache does not tell the peer of that.
-func (l *link) listNamedKeys(current *validationSnapshot) []model.KeyID {
-	expiring := current.view.ListExpiringKeys(l.peer.config.ASN, l.peer.router.cycle, view.ReadClocks())
-	if len(expiring) == 0 {
-		return current.missingKeys
-	}
-	return sortedset.New(slices.Concat(current.missingKeys, expiring[:min(len(expiring), maxAnnouncedKeyCount/2)]), model.KeyID.Compare)
+// listNamedKeys returns, sorted, the keys of the peer's network that it must not sign with, whatever other networks have revoked since.
+// Those include the keys that are about to expire, since a standard cache does not tell the peer of that.
+// The latest missing keys of all networks fill the list, and make a peer whose view has one of them ask its caches.
+func (s *validationSnapshot) listNamedKeys(peerASN uint32) []model.KeyID {
+	const capacity = fallback.MaxKeyCount - maxAnnouncedKeyCount
+	ids := s.view.ListExpiringKeys(peerASN, s.cycle, view.ReadClocks())
+	ids = ids[:min(len(ids), capacity/2)]
+	ids = append(ids, s.listMissingKeys(s.view.SelectNetwork(peerASN), capacity-len(ids), capacity-len(ids))...)
+	return sortedset.Union(s.missingKeys, sortedset.New(ids, model.KeyID.Compare), model.KeyID.Compare)
 }
 
-// listExpiringPeerKeys returns the keys that listNamedKeys adds for any peer.
+// listExpiringPeerKeys returns the expiring keys that listNamedKeys has for any peer.
 func (r *router) listExpiringPeerKeys(current *validationSnapshot) (ids []model.KeyID) {
 	now := view.ReadClocks()
 	for _, p := range r.peers.listPeers() {
@@ -112,7 +115,7 @@ func (l *link) exchangeMissingKeys() {
 	endOfFirstList := bgp.AppendExtension(nil, bgp.SubtypeMissingKeys, nil)
 	for l.exchangesMissingKeys() {
 		current := r.views.getAppliedSnapshot()
-		named := l.listNamedKeys(current)
+		named := current.listNamedKeys(l.peer.config.ASN)
 		if messages := append(fallback.AppendMissingKeys(nil, sent, named), endOfFirstList...); len(messages) > 0 {
 			if err := l.session.Write(messages); err != nil {
 				l.session.Close(err)

@@ -180,3 +180,21 @@ func TestRevokedKeyOfThePeerIsRejected(t *testing.T) {
 	assert.Equal(t, api.ReceivedCounts{Invalid: 3}, h.getReceived())
 	assert.Equal(t, 1, readField(upstream, &upstream.sessionCount))
 }
+
+func TestRouterNamesAPeersRevokedKeyDespiteLaterRevocations(t *testing.T) {
+	h, upstream, _, _ := startSigner(t, time.Hour)
+	otherKeys := make([]*testKey, maxAnnouncedKeyCount)
+	for index := range otherKeys {
+		otherKeys[index] = newTestKey(t, originASN)
+	}
+	h.publishKeys(append(otherKeys, h.originKey, h.key)...)
+	upstream.waitForMissingKeys(h.upstreamKey)
+	time.Sleep(2 * time.Millisecond) // The time of a record is in milliseconds.
+	h.publishKeys(h.originKey, h.key)
+	waitForValue(t, "whether the list has the latest keys, and the peer's own", true, func() bool {
+		upstream.mutex.Lock()
+		defer upstream.mutex.Unlock()
+		_, hasOwnKey := upstream.missingKeys[h.upstreamKey.getID()]
+		return hasOwnKey && len(upstream.missingKeys) > maxAnnouncedKeyCount/2
+	})
+}

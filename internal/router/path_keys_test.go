@@ -160,3 +160,15 @@ func TestRevokedPathKeyEndsThePredecessorOfAPendingRoute(t *testing.T) {
 	legacy.waitForRoutes(1, nil)
 	assert.Equal(t, 1, h.getStatus().Routes.Received.Pending)
 }
+
+func TestPathKeyOfANetworkWithoutKeysHoldsNoDrain(t *testing.T) {
+	h, upstream, _, legacy := startSigner(t, time.Hour)
+	upstream.announceWithPathKeys(2, h.originKey)
+	legacy.announceWithPathKeys(3, h.originKey)
+	h.waitForReceived(api.ReceivedCounts{Valid: 2, Unsigned: 2})
+	h.probeKey(h.originKey, false)
+	assert.Equal(t, 2, h.getAnswer().RouteCount, "routes 0 and 2")
+
+	h.publishKeys(h.upstreamKey, h.key)
+	h.waitForReceived(api.ReceivedCounts{Valid: 1, Invalid: 3})
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/ingress"
@@ -25,7 +26,7 @@ type validationSnapshot struct {
 	keys map[model.KeyID]*ingress.Key
 	// retired holds, for each retired key whose routes are still used, the end of that period on clock.Now.
 	retired map[model.KeyID]time.Duration
-	// missingKeys is the result of listMissingKeys.
+	// missingKeys is the sorted result of listMissingKeys for all networks.
 	missingKeys []model.KeyID
 }
 
@@ -45,7 +46,7 @@ func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, 
 		return derived, changes
 	}
 	derived.retired = s.deriveRetired(next, now)
-	derived.missingKeys = derived.listMissingKeys()
+	derived.missingKeys = sortedset.New(derived.listMissingKeys(next, maxAnnouncedKeyCount/2, maxAnnouncedKeyCount), model.KeyID.Compare)
 	derived.keys = maps.Clone(s.keys)
 	if derived.keys == nil {
 		derived.keys = make(map[model.KeyID]*ingress.Key, len(next.Keys))
@@ -116,6 +117,11 @@ func (s *validationSnapshot) RejectsPathKey(id model.KeyID, arrivalTime time.Dur
 	}
 	isFresh := s.view.ComputeFreshTime(s.cycle, max(arrivalTime, s.view.ReadAt)) > 0
 	return isWithdrawn || isFresh && !slices.Contains(s.view.DegradedASNs, id.ASN)
+}
+
+// MayNetworkSign implements ingress.Validator.
+func (s *validationSnapshot) MayNetworkSign(asn uint32) bool {
+	return s.view == nil || s.view.Expired || s.view.HasKeysOf(asn) || slices.Contains(s.view.DegradedASNs, asn)
 }
 
 // ValidateOrigin implements ingress.Validator.

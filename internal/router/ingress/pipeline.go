@@ -30,6 +30,8 @@ type Validator interface {
 	ProvesKeyMissing(id model.KeyID, arrivalTime time.Duration) bool
 	// RejectsPathKey reports whether a path key makes an unsigned route that arrived at arrivalTime invalid.
 	RejectsPathKey(id model.KeyID, arrivalTime time.Duration) bool
+	// MayNetworkSign is false if the view shows that network asn has no router key.
+	MayNetworkSign(asn uint32) bool
 	ValidateOrigin(prefix bgp.Prefix, originASN uint32) roa.State
 	GetASPAs() *aspa.Table
 }

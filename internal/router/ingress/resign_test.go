@@ -64,6 +64,7 @@ func (*fixture) FindKey(id model.KeyID) (*Key, bool) {
 }
 
 func (*fixture) GetASPAs() *aspa.Table                            { return nil }
+func (*fixture) MayNetworkSign(uint32) bool                       { return true }
 func (*fixture) RejectsPathKey(model.KeyID, time.Duration) bool   { return false }
 func (*fixture) ProvesKeyMissing(model.KeyID, time.Duration) bool { return false }
 func (*fixture) ValidateOrigin(bgp.Prefix, uint32) roa.State      { return roa.NotFound }

@@ -30,6 +30,9 @@ func (b *batch) classifyEntries() {
 			if !path.isResolved {
 				path.resolveKeys(validator)
 			}
+			if len(path.PathKeys) > 0 && !validator.MayNetworkSign(b.importPolicy.ASN) {
+				path.abbreviatePathKeys()
+			}
 			originASN = path.GetOriginASN(b.receiver.pipeline.options.ASN)
 		}
 		decision := b.importPolicy.Decide(path.match, entry.prefix, validator.ValidateOrigin(entry.prefix, originASN))
@@ -79,6 +82,14 @@ func (b *batch) applyDecision(path int32, decision policy.Decision) int32 {
 }
 
 func getKeyID(hop *bgpsec.Hop) model.KeyID { return model.KeyID{ASN: hop.ASN, SKI: hop.SKI} }
+
+// abbreviatePathKeys keeps the route from holding a drain. Path keys have no signature, so only a peer that could hold
+// the drain with signed routes may do that.
+func (p *receivedPath) abbreviatePathKeys() {
+	for index, id := range p.PathKeys {
+		p.PathKeys[index] = id.Abbreviate()
+	}
+}
 
 func (p *receivedPath) resolveKeys(validator Validator) {
 	p.keys = p.keys[:0]

@@ -21,5 +21,5 @@ func (v *View) IsAbbreviationRevoked(id, withdrawnID model.KeyID, withdrawnBefor
 	if entry, isWithdrawn := v.withdrawals[withdrawnID]; isWithdrawn {
 		return !v.Attested && entry.WithdrawnAt.Before(withdrawnBefore)
 	}
-	return !v.Attested && v.hasKeysOf(id.ASN)
+	return !v.Attested && v.HasKeysOf(id.ASN)
 }

@@ -3,8 +3,10 @@ package view
 import (
 	"maps"
 	"slices"
+	"sort"
 
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
@@ -34,6 +36,29 @@ func (v *View) ListRetiredKeys(limit int) []model.KeyID {
 		return nil
 	}
 	return selectLatest(v.RetiredKeys, limit, v.hasKey)
+}
+
+// SelectNetwork returns a view that has only the revocations and withdrawals of network asn, or nil for a nil view.
+func (v *View) SelectNetwork(asn uint32) *View {
+	if v == nil {
+		return nil
+	}
+	selected := &View{
+		Keys: v.Keys, withdrawals: withdrawalSet{},
+		records:     selectASN(v.records, asn, func(record *revocation.Record) uint32 { return record.ASN }),
+		RetiredKeys: selectASN(v.RetiredKeys, asn, func(key rtr.RetiredKey) uint32 { return key.ASN }),
+	}
+	for id, entry := range v.withdrawals {
+		if id.ASN == asn {
+			selected.withdrawals[id] = entry
+		}
+	}
+	return selected
+}
+
+func selectASN[T any](sorted []T, asn uint32, getASN func(T) uint32) []T {
+	start := sort.Search(len(sorted), func(index int) bool { return getASN(sorted[index]) >= asn })
+	return sorted[start:sort.Search(len(sorted), func(index int) bool { return getASN(sorted[index]) > asn })]
 }
 
 // selectLatest sorts integers, each the milliseconds until the year 2109 and an index, because it runs for every view.

@@ -52,7 +52,7 @@ func (s *selector) recordHistory(candidate *source, now time.Duration) {
 			continue
 		}
 		entry := withdrawal{KeyID: key.KeyID, Cause: Revoked, Source: candidate.address}
-		if !listed.hasKeysOf(key.ASN) {
+		if !listed.HasKeysOf(key.ASN) {
 			entry.Cause = PossiblyRevoked
 		} else if previous == nil || previous.GetSessionID() != update.GetSessionID() {
 			entry.ResetSessionID = new(update.GetSessionID())

@@ -152,7 +152,8 @@ func (v *View) IsRetired(id model.KeyID) bool {
 
 func (v *View) hasKey(id model.KeyID) bool { return len(v.FindKeys(id)) > 0 }
 
-func (v *View) hasKeysOf(asn uint32) bool {
+// HasKeysOf reports whether the view has a key of network asn.
+func (v *View) HasKeysOf(asn uint32) bool {
 	index := v.findKeyIndex(model.KeyID{ASN: asn})
 	return index < len(v.Keys) && v.Keys[index].ASN == asn
 }
