@@ -155,6 +155,30 @@ func TestRouterThatRestartsWithoutCachesGetsItsFirstViewThroughTheRelay(t *testi
 	})
 }
 
+func TestRequiredBGPsecDoesNotKeepALateViewFromTheRelay(t *testing.T) {
+	t.Parallel()
+	for _, requiring := range []string{"b", "c"} {
+		t.Run(requiring, func(t *testing.T) {
+			if labtest.RunOnVirtualTime(t) {
+				return
+			}
+			star := initStar(t, false)
+			editSettings(star.testLab, star.FindNode("router:"+requiring), func(settings *router.Config) {
+				for index := range settings.Peers {
+					settings.Peers[index].RequireBGPsec = settings.Peers[index].Name != "l"
+				}
+			})
+			labtest.UpLab(t, star.Inventory)
+			star.blockCaches("c")
+			restartPeer := star.crashNode("router:b")
+			star.crashNode("router:c")()
+			time.Sleep(time.Minute)
+			restartPeer()
+			star.waitForSignedRoutes()
+		})
+	}
+}
+
 // b has a path through a and one through c.
 func TestRelayThatStallsOrDiesIsReplaced(t *testing.T) {
 	if labtest.RunOnVirtualTime(t) {

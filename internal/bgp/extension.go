@@ -32,6 +32,8 @@ const (
 	FeatureRetiredKeys Features = 0x4000
 	// FeatureBatchSignatures means that the router verifies and forwards packed attestations that share a signature.
 	FeatureBatchSignatures Features = 0x10000
+	// FeatureRequiresBGPsec means that a relay session on which the router receives no BGPsec carries no route in either direction.
+	FeatureRequiresBGPsec Features = 0x20000
 )
 
 // FeatureReplacementQuery lets a router ask an iBGP peer whether a withdrawal would leave it without a route.

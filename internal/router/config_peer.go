@@ -85,6 +85,7 @@ type PeerConfig struct {
 	// AcceptInvalidASPA leaves the routes whose paths an ASPA contradicts to the import policies.
 	AcceptInvalidASPA bool `toml:"accept_invalid_aspa,omitempty"`
 	// RequireBGPsec refuses a session without BGPsec (RFC 8205 section 7.1), and rejects the peer's unsigned routes.
+	// While either router waits for a view, a session with the relay stays up and carries no routes.
 	RequireBGPsec bool `toml:"require_bgpsec,omitempty"`
 	// Relay lets the router and the peer reach their caches through each other. Default: `true`.
 	Relay *bool `toml:"relay,omitempty" reload:"session"`

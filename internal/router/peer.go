@@ -110,6 +110,9 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 	if r.recognizesRetiredKeys() {
 		capabilities.Features |= bgp.FeatureRetiredKeys
 	}
+	if p.fallback.requiresBGPsec.Load() {
+		capabilities.Features |= bgp.FeatureRequiresBGPsec
+	}
 	if awaitsView {
 		capabilities.Features |= bgp.FeatureAwaitsView
 	}

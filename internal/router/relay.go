@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"sync"
+	"time"
 
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
@@ -15,6 +16,10 @@ import (
 //
 // A router that has no view and needs the relay starts BGP before its wait for the view has ended. Until then it offers
 // BGPsec and bgp.FeatureAwaitsView, its relay sessions carry no route in either direction, and its other peers get no session.
+// After that wait it runs as a legacy router, and a session for which either end requires BGPsec carries only the relay.
+
+// offerChecksPerTimeout is how often such a session checks for a view within one refresh timeout.
+const offerChecksPerTimeout = 16
 
 // linkRelay is the relay's part of a session.
 type linkRelay struct {
@@ -103,6 +108,11 @@ func (l *link) waitUntilAdvertising() bool {
 			return false
 		}
 	}
+	if isRelayOnly(l.session) {
+		l.waitForNewOffer()
+		l.session.Close(ingress.ErrRenegotiation)
+		return false
+	}
 	if l.relay.tunnel != nil && l.session.Local.Features.Has(bgp.FeatureAwaitsView) && waitFor(r.viewWaitEnded) {
 		if l.needsRenegotiation() {
 			// No view has come. The session has carried no UPDATE, so the peer goes on retaining the router's routes.
@@ -112,6 +122,19 @@ func (l *link) waitUntilAdvertising() bool {
 		_ = l.session.Write(bgp.AppendRouteRefresh(nil, bgp.IPv4)) // An error ends the session.
 	}
 	return waitFor(l.relay.peerReady) && waitFor(r.advertising)
+}
+
+// waitForNewOffer returns when the router's view allows BGPsec on a new session, or the session has ended.
+func (l *link) waitForNewOffer() {
+	ticker := time.NewTicker(l.peer.router.cycle.RefreshTimeout() / offerChecksPerTimeout)
+	defer ticker.Stop()
+	for !l.needsRenegotiation() {
+		select {
+		case <-l.session.Done():
+			return
+		case <-ticker.C:
+		}
+	}
 }
 
 // applyRelayStatus follows each change of the view client's RelayStatus.

@@ -8,6 +8,7 @@ import (
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/fib"
+	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/policy"
 )
 
@@ -16,9 +17,21 @@ var errBGPsecRequired = &bgp.Notification{
 	Reason: "require_bgpsec is set, but the session did not negotiate BGPsec",
 }
 
-// checkBGPsecRequirement refuses a session that can receive no signed route (RFC 8205 section 7.1).
+// relayOnlyFeatures are those with which a session that lacks the required BGPsec stays up, so that it can relay the missing view.
+const relayOnlyFeatures = bgp.FeatureRelay | bgp.FeatureBGPsecConfigured
+
+// isRelayOnly reports whether session carries no routes, because one end requires BGPsec and one has no view yet.
+func isRelayOnly(session *bgp.Session) bool {
+	return (session.Local.Features | session.Remote.Features).Has(bgp.FeatureRequiresBGPsec) && session.Features.Has(relayOnlyFeatures) &&
+		(session.Local.BGPsecSend == familySet{} || session.Remote.BGPsecSend == familySet{})
+}
+
+// checkBGPsecRequirement refuses a session that can receive no signed route (RFC 8205 section 7.1), unless it is for the relay only.
 func (p *PeerConfig) checkBGPsecRequirement(session *bgp.Session) error {
-	if p.RequireBGPsec && !slices.Contains(session.Encoding.BGPsec[:], true) {
+	switch {
+	case isRelayOnly(session) && session.Local.Features.Has(bgp.FeatureRequiresBGPsec) != p.RequireBGPsec:
+		return ingress.ErrRenegotiation
+	case p.RequireBGPsec && !slices.Contains(session.Encoding.BGPsec[:], true) && !isRelayOnly(session):
 		return errBGPsecRequired
 	}
 	return nil
@@ -26,7 +39,8 @@ func (p *PeerConfig) checkBGPsecRequirement(session *bgp.Session) error {
 
 // CheckCapabilities implements bgp.CapabilityChecker, so that a peer without BGPsec is refused at its OPEN.
 func (p *peer) CheckCapabilities(remote *bgp.Capabilities) error {
-	if p.fallback.requiresBGPsec.Load() && !slices.Contains(remote.BGPsecSend[:], true) {
+	mayRelay := p.offersRelay() && remote.Features.Has(relayOnlyFeatures)
+	if p.fallback.requiresBGPsec.Load() && !slices.Contains(remote.BGPsecSend[:], true) && !mayRelay {
 		return errBGPsecRequired
 	}
 	return nil
