@@ -281,3 +281,32 @@ func TestDamagedOrFloodedHostedCADelaysNoOtherEmergency(t *testing.T) {
 	testutil.WaitForSuccess(t, labTimeout, func() error { return l.Get(t.Context(), damaged, daemon.ReadyPath, nil) })
 	l.runJSON(nil, "rollover", "start", "r3", "--wait")
 }
+
+func TestHostingProcessesRepairEachOthersCopyOfAMembersKeys(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
+	l := startHostedLab(t)
+	getKeyPath := func(process *inventory.Node, asn uint32) string {
+		return filepath.Join(l.getAuthorityDirectory(process, asn), ca.KeyFileName)
+	}
+	time.Sleep(3 * l.Cycle.Duration()) // No other change is left to send.
+	for asn, process := range map[uint32]*inventory.Node{64500: l.standby, 64501: l.active} {
+		path := getKeyPath(process, asn)
+		expected := testutil.Must(os.ReadFile(path))
+		for _, damageFile := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 0) }} {
+			require.NoError(t, damageFile(path))
+			testutil.WaitUntil(t, labTimeout, path+" is repaired", func() bool {
+				content, _ := os.ReadFile(path)
+				return slices.Equal(content, expected)
+			})
+		}
+	}
+	require.NoError(t, os.Remove(getKeyPath(l.active, 64502)))
+	require.NoError(t, os.Remove(getKeyPath(l.standby, 64502)))
+	testutil.WaitUntil(t, labTimeout, "the standby names the missing file", func() bool {
+		return slices.ContainsFunc(l.fetchHealth(l.standby).Alarms, func(alarm daemon.Alarm) bool {
+			return alarm.Code == "hosted_ca_failed" && strings.Contains(alarm.Text, getKeyPath(l.standby, 64502))
+		})
+	})
+}

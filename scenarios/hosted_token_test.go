@@ -4,14 +4,17 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 func TestHostedTokenIsSingleUseAcrossATakeoverAndALostRepository(t *testing.T) {
@@ -77,4 +80,26 @@ func TestHostedCANamesTheHoldersThatARootsRetirementWouldCutOff(t *testing.T) {
 	require.Contains(t, alarm.Text, `viewer "absent"`)
 	require.NotContains(t, alarm.Text, `viewer "again"`)
 	require.Contains(t, labtest.RunCommand(t, "federation", "hosted", federation, "--server", lab.listServers()).Stdout, alarm.Code)
+}
+
+func TestHostedCAPublishesATLSRevocationAfterAnOutage(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
+	lab, directory := startHostedLab(t), filepath.Join(t.TempDir(), "bob")
+	var token api.JoinToken
+	labtest.RunJSON(t, &token, lab.buildOperatorCommand(64500, lab.listServers(), "token", "create", "operator", "bob")...)
+	labtest.RunJSON(t, nil, "join", token.Token, "--directory", directory)
+	replicas := lab.ListNodes(identity.RoleRepo)[:3]
+	for _, replica := range replicas {
+		lab.killNode(replica)
+	}
+	lab.requireRefusal(1, "recorded but not confirmed", lab.buildOperatorCommand(64500, lab.active.APIAddress, "tls", "revoke", "operator", "bob"))
+	lab.waitForAlarm(lab.FindNode("ca:64500"), "tls_revocation_pending")
+	for _, replica := range replicas {
+		lab.startNode(replica)
+	}
+	testutil.WaitUntil(t, labTimeout, "bob is refused", func() bool {
+		return strings.Contains(labtest.RunCommand(t, "tls", "list", "--credentials", directory).Stderr, "remote error: tls")
+	})
 }

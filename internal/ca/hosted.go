@@ -68,9 +68,7 @@ func (h *Hosting) RunMember(ctx context.Context, role Role, credentials *identit
 	i.loadConfig = func() (*Config, error) { return h.Settings.loadMemberConfig(asn, i.ConfigPath) }
 	i.openDaemon = func(n *Node) (*daemon.Daemon, error) {
 		directory := n.Settings.DataDirectory.String()
-		if err := durable.CreateDirectory(directory, 0o700); err != nil {
-			return nil, err
-		}
+		_ = durable.CreateDirectory(directory, 0o700) // The CA runs on a read-only disk too, and each failed write raises an alarm.
 		return h.Daemon.NewTenant(credentials, directory, func(ctx context.Context, _ *daemon.Daemon) { serve(ctx, n) }), nil
 	}
 	return i.run(ctx)

@@ -58,6 +58,8 @@ type Node struct {
 	keyRollover   *keyRollover
 	leaseFile     *StateFile[lease.State]
 	isUncertified atomic.Bool
+	// tlsRevocationPending wakes a hosted CA's publishTLSRevocations.
+	tlsRevocationPending chan struct{}
 }
 
 // loadedFiles is the configuration file with the files that it names. It is immutable.
@@ -118,7 +120,7 @@ func (i *instance) run(ctx context.Context) error {
 	i.files.Store(files)
 	for {
 		// A new node starts from the disk and the repository, so nothing survives from an earlier lease.
-		if err := (&Node{instance: i}).runRole(ctx); !errors.Is(err, lease.ErrRoleChanged) {
+		if err := (&Node{instance: i, tlsRevocationPending: make(chan struct{}, 1)}).runRole(ctx); !errors.Is(err, lease.ErrRoleChanged) {
 			return err
 		}
 	}
@@ -193,11 +195,11 @@ func (n *Node) RunTasks(ctx context.Context, recoverOwner publisher.RecoverFunc,
 }
 
 func (n *Node) publishTLSRevocations(ctx context.Context) error {
-	getEpoch := func() uint64 { return n.Lease.GetStatus().Epoch }
 	if n.IsHosted() {
-		tlsrevocation.RunHosted(ctx, n.Daemon, n.Repository, getEpoch, filepath.Dir(n.Settings.KeyFile.String()))
+		tlsrevocation.RunHosted(ctx, n.Daemon, n.Repository, n.tlsRevocationPending, filepath.Dir(n.Settings.KeyFile.String()))
 		return nil
 	}
+	getEpoch := func() uint64 { return n.Lease.GetStatus().Epoch }
 	return tlsrevocation.Run(ctx, n.Daemon, n.Repository, getEpoch, filepath.Dir(n.Settings.KeyFile.String()), &n.tlsWriter)
 }
 

@@ -3,6 +3,7 @@ package ca
 import (
 	"context"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/ca/tlsauthority"
@@ -22,7 +23,7 @@ func (n *Node) GetTLSIssuer() tlsauthority.Issuer {
 func (n *Node) OpenTLSService(log tlsauthority.Log) *tlsauthority.Service {
 	service := &tlsauthority.Service{
 		Issuer: n.GetTLSIssuer(), Daemon: n.Daemon, Repository: n.Repository, Log: log, Cycle: n.Settings.Cycle.Duration(),
-		IsHosted: n.IsHosted(),
+		IsHosted: n.IsHosted(), RevocationPending: n.tlsRevocationPending,
 	}
 	service.RegisterHandlers()
 	return service
@@ -54,6 +55,11 @@ func (n *Node) renewMembership(ctx context.Context) error {
 	}
 	membership := tlsauthority.Membership{
 		Directory: n.GetTLSIssuer().Directory, GetResourceExpiry: func() time.Time { return n.keys.getPublished().NotAfter },
+	}
+	if !n.IsHosted() { // A hosted CA gets its credentials from the authority.
+		var following sync.WaitGroup
+		defer following.Wait()
+		following.Go(func() { tlsauthority.FollowRoot(ctx, n.Daemon, membership.Directory) })
 	}
 	return membership.Run(ctx, n.Daemon, n.Settings.Repository)
 }

@@ -29,7 +29,7 @@ type JoinToken struct {
 	CreatorChain [][]byte `json:"creator_chain,omitempty"`
 	// HolderRevokedAt is the time of the latest revocation of Role and Name before the issue. A later one voids the token.
 	HolderRevokedAt time.Time `json:"holder_revoked_at,omitzero"`
-	// RouterASN is Router.ASN.
+	// RouterASN is 0 to keep the enrolled AS number, or for a new router the member's own.
 	RouterASN  uint32    `json:"router_asn,omitempty"`
 	MayReplace bool      `json:"may_replace,omitempty"`
 	IsRevoked  bool      `json:"is_revoked,omitempty"`

@@ -1,6 +1,7 @@
 package hosting
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki"
 )
 
 // versionFileName holds api.HostedFiles.Version in decimal, followed by releasedSuffix for a released member. It is written last.
@@ -115,11 +117,38 @@ func checkDirectory(directory string, asn uint32) error {
 	if authority.ASN() != asn {
 		return fmt.Errorf("%s has the TLS authority of AS%d, expected AS%d", directory, authority.ASN(), asn)
 	}
-	_, err = ca.LoadIssuer(filepath.Join(directory, ca.KeyFileName), filepath.Join(directory, ca.CertificateFileName), asn)
+	_, issuerErr := ca.LoadIssuer(filepath.Join(directory, ca.KeyFileName), filepath.Join(directory, ca.CertificateFileName), asn)
+	_, talErr := ca.LoadPEMFile(filepath.Join(directory, ca.TALFileName), rpki.ParseTAL)
+	return cmp.Or(issuerErr, talErr)
+}
+
+// describeFileVersions returns a text that changes with any file of an authority directory.
+func describeFileVersions(directory string) (text string) {
+	for _, name := range fileNames {
+		if info, err := os.Stat(filepath.Join(directory, name)); err == nil {
+			text += fmt.Sprintln(name, info.Size(), info.ModTime().UnixNano())
+		}
+	}
+	return text
+}
+
+// verifyFiles is checkDirectory, which it skips while intact files are unchanged. It requires storeMutex.
+func (t *tenant) verifyFiles() (err error) {
+	if versions := describeFileVersions(t.getDirectory()); !t.isReleased && (versions == "" || versions != t.intactVersions) {
+		if err = checkDirectory(t.getDirectory(), t.asn); err == nil {
+			t.intactVersions = versions
+		} else if describeFileVersions(t.getDirectory()) != versions {
+			err = nil // The CA has replaced a file during the check.
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.fileErr = err
 	return err
 }
 
-// storeFiles applies files if they have a later Version. A standby also takes the changes that the active process has made since.
+// storeFiles applies files if they have a later Version. A standby also takes the changes that the active process has made since,
+// and any process replaces a damaged copy of the same Version.
 func (h *host) storeFiles(files api.HostedFiles) error {
 	if files.ASN == identity.FederationASN || files.Version == 0 {
 		return httpapi.Errorf(http.StatusBadRequest, "asn and version must not be 0")
@@ -127,7 +156,7 @@ func (h *host) storeFiles(files api.HostedFiles) error {
 	h.storeMutex.Lock()
 	defer h.storeMutex.Unlock()
 	directory, known := h.Settings.GetAuthorityDirectory(files.ASN), h.getTenant(files.ASN)
-	isSameVersion := known != nil && known.version == files.Version
+	isSameVersion := known != nil && known.version == files.Version && (len(files.Files) == 0 || known.verifyFiles() == nil)
 	switch {
 	case known != nil && known.version > files.Version:
 		return httpapi.Errorf(http.StatusConflict, "this process has a later version of the files of AS%d", files.ASN)
@@ -203,7 +232,12 @@ func (h *host) runScans(ctx context.Context) error {
 			failures = append(failures, err.Error())
 		}
 		for _, t := range h.listTenants() {
-			if member := t.describe(); member.State == api.HostedFailed {
+			h.storeMutex.Lock()
+			fileErr := t.verifyFiles()
+			h.storeMutex.Unlock()
+			if fileErr != nil {
+				failures = append(failures, fmt.Sprintf("AS%d (%v)", t.asn, fileErr))
+			} else if member := t.describe(); member.State == api.HostedFailed {
 				failures = append(failures, fmt.Sprintf("AS%d (%s)", t.asn, member.Error))
 			} else if member.State == api.HostedReleased {
 				continue

@@ -56,7 +56,8 @@ func (h *host) updatePeer(ctx context.Context, client *httpapi.Client, address s
 		own, other := t.describe(), known[t.asn]
 		// A running CA changes its own files when it renews a certificate, issues one, or replaces its key.
 		isModified := own.Version == other.Version && own.ModifiedAt.After(other.ModifiedAt) && h.term.Load().isGranted()
-		if own.Version <= other.Version && !isModified {
+		isRepair := own.Version == other.Version && other.FileError != ""
+		if own.FileError != "" || own.Version <= other.Version && !isModified && !isRepair {
 			continue
 		}
 		files, err := h.exportFiles(t.asn)

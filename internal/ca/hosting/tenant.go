@@ -39,6 +39,8 @@ type tenant struct {
 	requested chan struct{}
 	// issueMutex serializes refreshCredentials.
 	issueMutex sync.Mutex
+	// intactVersions describes the files that verifyFiles last found intact. It requires host.storeMutex.
+	intactVersions string
 
 	mutex sync.Mutex
 	// credentials and tlsConfig are nil until the authority directory has been read. Afterwards only their content changes.
@@ -47,6 +49,8 @@ type tenant struct {
 	// modifiedAt is the latest change of the files as of the last scan, and renewAt the time to issue credentials again.
 	modifiedAt, renewAt time.Time
 	service             service
+	// fileErr is the last result of verifyFiles.
+	fileErr error
 	// changed closes when service is replaced.
 	changed chan struct{}
 }
@@ -260,6 +264,9 @@ func (t *tenant) describe() api.HostedMember {
 	t.mutex.Lock()
 	member := api.HostedMember{ASN: t.asn, Version: t.version, ModifiedAt: t.modifiedAt, State: api.HostedStopped}
 	current := t.service
+	if t.fileErr != nil {
+		member.FileError = t.fileErr.Error()
+	}
 	t.mutex.Unlock()
 	switch {
 	case t.isReleased:

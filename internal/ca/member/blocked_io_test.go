@@ -40,7 +40,8 @@ func TestBlockedEventLogFailsAndKeepsItsEvents(t *testing.T) {
 	defer func() { _, _ = reader.Close(), writer.Close() }()
 	watchdog := time.AfterFunc(time.Minute, func() { _ = reader.Close() })
 	defer watchdog.Stop()
-	log := &eventLog{file: writer}
+	log := &eventLog{}
+	log.file.Store(writer)
 	actors := []string{strings.Repeat("a", 2<<20), "b"} // The first exceeds the capacity of the pipe.
 	require.ErrorIs(t, log.appendEvents([]api.KeyEvent{{Actor: actors[0]}}), os.ErrDeadlineExceeded)
 	require.Error(t, log.appendEvents([]api.KeyEvent{{Actor: actors[1]}}))
@@ -119,7 +120,7 @@ func TestEventsReachTheFileWhileAnEarlierSaveIsBlocked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory, alarms := t.TempDir(), daemon.NewAlarms(slog.New(slog.DiscardHandler))
 		settings := &ca.Config{Common: daemon.Common{DataDirectory: config.Path(directory)}}
-		log := testutil.Must(openEventLog(filepath.Join(directory, "events.jsonl")))
+		log := openEventLog(filepath.Join(directory, "events.jsonl"))
 		blocked := &save{done: make(chan struct{})}
 		s := &saver{file: ca.NewStateFile[json.RawMessage](settings, routersFileName, alarms, ""), events: log, alarms: alarms, last: blocked}
 		saved := s.startSave([]byte("{}"), []api.KeyEvent{{Version: api.KeyEventVersion, Router: "r1"}})
@@ -127,6 +128,6 @@ func TestEventsReachTheFileWhileAnEarlierSaveIsBlocked(t *testing.T) {
 		require.Len(t, testutil.Must(log.readEvents()), 1)
 		close(blocked.done)
 		<-saved.done
-		require.NoError(t, errors.Join(saved.err, log.file.Close()))
+		require.NoError(t, errors.Join(saved.err, log.closeFile()))
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -23,7 +24,9 @@ const maxHistoryBytes = 16 << 20
 
 // eventLog is the append-only history of api.KeyEvent lines.
 type eventLog struct {
-	file *os.File
+	path string
+	// file is nil until the file has been opened for writing. A disk that refuses that must not keep a CA from revoking keys.
+	file atomic.Pointer[os.File]
 	// A flush does not delay the next append, so each has its own writer.
 	writer, flusher durable.TimeoutWriter
 	isUnflushed     atomic.Bool
@@ -33,37 +36,67 @@ type eventLog struct {
 	unwritten bytes.Buffer
 }
 
-func openEventLog(path string) (*eventLog, error) {
-	if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
-		return nil, err
-	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o640)
-	if err != nil {
-		return nil, err
-	}
-	log := &eventLog{file: file}
-	if err := log.truncatePartialLine(); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return log, nil
+func openEventLog(path string) *eventLog {
+	log := &eventLog{path: path}
+	_ = log.openFile() // Each appendEvents repeats it, and returns its error.
+	return log
 }
 
-// readTail returns at most maxBytes from the end of the file, and their offset.
-func (l *eventLog) readTail(maxBytes int64) ([]byte, int64, error) {
-	info, err := l.file.Stat()
+func (l *eventLog) openFile() error {
+	if l.file.Load() != nil {
+		return nil
+	}
+	if err := durable.CreateDirectory(filepath.Dir(l.path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(l.path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o640)
+	if err != nil {
+		return err
+	}
+	if err := truncatePartialLine(file); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	l.file.Store(file)
+	return nil
+}
+
+func (l *eventLog) closeFile() error {
+	if file := l.file.Load(); file != nil {
+		return file.Close()
+	}
+	return nil
+}
+
+// readFile calls read with the file, unless that does not exist.
+func (l *eventLog) readFile(read func(*os.File) error) error {
+	if file := l.file.Load(); file != nil {
+		return read(file)
+	}
+	file, err := os.Open(l.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(read(file), file.Close())
+}
+
+// readTail returns at most maxBytes from the end of file, and their offset.
+func readTail(file *os.File, maxBytes int64) ([]byte, int64, error) {
+	info, err := file.Stat()
 	if err != nil {
 		return nil, 0, err
 	}
 	offset := max(0, info.Size()-maxBytes)
-	tail, err := io.ReadAll(io.NewSectionReader(l.file, offset, info.Size()-offset))
+	tail, err := io.ReadAll(io.NewSectionReader(file, offset, info.Size()-offset))
 	return tail, offset, err
 }
 
 // truncatePartialLine removes what a crash or a full disk left of the last line.
-func (l *eventLog) truncatePartialLine() error {
-	tail, offset, err := l.readTail(64 << 10)
+func truncatePartialLine(file *os.File) error {
+	tail, offset, err := readTail(file, 64<<10)
 	if length := bytes.LastIndexByte(tail, '\n') + 1; err == nil && length < len(tail) {
-		return l.file.Truncate(offset + int64(length))
+		return file.Truncate(offset + int64(length))
 	}
 	return err
 }
@@ -79,7 +112,7 @@ func (l *eventLog) appendEvents(events []api.KeyEvent) error {
 		}
 	}
 	if l.writer.IsBusy() {
-		return fmt.Errorf("write %s: the disk has not completed an earlier write", l.file.Name())
+		return fmt.Errorf("write %s: the disk has not completed an earlier write", l.path)
 	}
 	if l.unwritten.Len() <= maxHistoryBytes {
 		l.unwritten.Write(l.queued.Next(l.queued.Len()))
@@ -87,17 +120,20 @@ func (l *eventLog) appendEvents(events []api.KeyEvent) error {
 	if l.queued.Len() == 0 {
 		l.queued = bytes.Buffer{}
 	}
-	if l.unwritten.Len() == 0 {
+	if l.unwritten.Len() == 0 && l.file.Load() != nil {
 		return nil
 	}
-	return l.writer.RunWrite(l.file.Name(), l.writeLines)
+	return l.writer.RunWrite(l.path, l.writeLines)
 }
 
 func (l *eventLog) writeLines() error {
-	writtenCount, err := l.file.Write(l.unwritten.Bytes())
+	if err := l.openFile(); err != nil {
+		return err
+	}
+	writtenCount, err := l.file.Load().Write(l.unwritten.Bytes())
 	l.unwritten.Next(bytes.LastIndexByte(l.unwritten.Bytes()[:writtenCount], '\n') + 1)
 	if err != nil {
-		return errors.Join(err, l.truncatePartialLine())
+		return errors.Join(err, truncatePartialLine(l.file.Load()))
 	}
 	l.unwritten = bytes.Buffer{}
 	l.isUnflushed.Store(true)
@@ -109,7 +145,7 @@ func (l *eventLog) flushFile() error {
 	if !l.isUnflushed.Swap(false) {
 		return nil
 	}
-	err := l.flusher.RunWrite(l.file.Name(), func() error { return host.SyncFile(l.file) })
+	err := l.flusher.RunWrite(l.path, func() error { return host.SyncFile(l.file.Load()) })
 	if err != nil {
 		l.isUnflushed.Store(true)
 	}
@@ -120,17 +156,20 @@ func (l *eventLog) flushFile() error {
 // error: a damaged history must not keep a CA from revoking keys.
 func (l *eventLog) buildIndex() *history.Index {
 	index := history.NewIndex()
-	lines := bufio.NewScanner(io.NewSectionReader(l.file, 0, math.MaxInt64))
-	lines.Buffer(nil, maxHistoryBytes)
-	for lines.Scan() {
-		var event api.KeyEvent
-		if json.Unmarshal(lines.Bytes(), &event) == nil && event.Version == api.KeyEventVersion {
-			index.AddEvent(event)
-		} else {
-			index.AddUnreadableEvent()
+	err := l.readFile(func(file *os.File) error {
+		lines := bufio.NewScanner(io.NewSectionReader(file, 0, math.MaxInt64))
+		lines.Buffer(nil, maxHistoryBytes)
+		for lines.Scan() {
+			var event api.KeyEvent
+			if json.Unmarshal(lines.Bytes(), &event) == nil && event.Version == api.KeyEventVersion {
+				index.AddEvent(event)
+			} else {
+				index.AddUnreadableEvent()
+			}
 		}
-	}
-	if lines.Err() != nil {
+		return lines.Err()
+	})
+	if err != nil {
 		index.AddUnreadableEvent()
 	}
 	return index
@@ -138,7 +177,12 @@ func (l *eventLog) buildIndex() *history.Index {
 
 // readEvents returns the most recent events, the oldest first.
 func (l *eventLog) readEvents() ([]api.KeyEvent, error) {
-	tail, offset, err := l.readTail(maxHistoryBytes)
+	var tail []byte
+	var offset int64
+	err := l.readFile(func(file *os.File) (err error) {
+		tail, offset, err = readTail(file, maxHistoryBytes)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -149,10 +193,10 @@ func (l *eventLog) readEvents() ([]api.KeyEvent, error) {
 	for line := range bytes.Lines(tail[:bytes.LastIndexByte(tail, '\n')+1]) {
 		var event api.KeyEvent
 		if err := json.Unmarshal(line, &event); err != nil {
-			return nil, fmt.Errorf("%s: %w", l.file.Name(), err)
+			return nil, fmt.Errorf("%s: %w", l.path, err)
 		}
 		if event.Version != api.KeyEventVersion {
-			return nil, fmt.Errorf("%s has an event of version %d, expected %d", l.file.Name(), event.Version, api.KeyEventVersion)
+			return nil, fmt.Errorf("%s has an event of version %d, expected %d", l.path, event.Version, api.KeyEventVersion)
 		}
 		events = append(events, event)
 	}

@@ -286,5 +286,5 @@ func openStandby(ctx context.Context, n *ca.Node) ([]func(context.Context) error
 	h.connections = acceptRouterConnections(n, nil)
 	n.SetReloadHook(func(reloaded *ca.LoadedConfig) error { return h.applyReload(ctx, reloaded.Version) })
 	refuseJoins(n)
-	return append(h.listTasks(), h.connections.Run), nil
+	return append(h.listTasks(), h.connections.Run, h.recordStandbyCertificates), nil
 }

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -14,11 +13,10 @@ import (
 
 func TestReleasedEventLogsAreImportedWhole(t *testing.T) {
 	for directory, expectedEmergencyCount := range map[string]int{releasedMemberDirectory: 1, secondMemberDirectory: 2} {
-		log := eventLog{file: testutil.Must(os.Open(directory + "events.jsonl"))}
+		log := eventLog{path: directory + "events.jsonl"}
 		events := testutil.Must(log.readEvents())
 		now := events[len(events)-1].Time.Add(time.Hour)
 		index := log.buildIndex()
-		require.NoError(t, log.file.Close())
 		history := index.BuildHistory(nil, nil, true, now)
 		history.ASN = 64502
 		entries := convertHistory(history, index.ListEmergencyKeys())

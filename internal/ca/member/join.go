@@ -57,15 +57,11 @@ func (m *joinServer) refreshLog(ctx context.Context) error {
 	return m.refreshErr
 }
 
-// loadJoinSettings returns the answer to a host of role, without its certificate.
+// loadJoinSettings returns the answer to a host of role, without its certificate and roots.
 func (m *joinServer) loadJoinSettings(role identity.Role) (response api.JoinResponse, err error) {
 	settings, directory := m.GetLoadedConfig(), filepath.Dir(m.Settings.KeyFile.String())
 	response.Cycle = settings.Cycle
-	issuer, err := identity.LoadAuthority(directory)
-	if err == nil {
-		response.RootPEM = issuer.RootPEM()
-	}
-	switch {
+	switch _, err = identity.LoadAuthority(directory); {
 	case err != nil:
 	case role == identity.RoleRouter && len(settings.Caches) == 0:
 		return response, httpapi.Errorf(http.StatusPreconditionFailed,
@@ -159,11 +155,30 @@ func (m *joinServer) handleJoin(request *http.Request) (response api.JoinRespons
 		httpapi.DescribeWrite(request, "revokes_earlier", true)
 		err = m.tlsService.RevokeEarlierLeaves(request.Context(), token.Use.CertificatePEM)
 	}
+	if err == nil { // The use has read the repository's revocations, which may retire a root.
+		response.RootPEM, err = m.tlsService.LoadRoots()
+	}
 	if err != nil {
 		return api.JoinResponse{}, err
 	}
-	response.CertificatePEM, response.RouterASN = token.Use.CertificatePEM, token.RouterASN
+	response.CertificatePEM = token.Use.CertificatePEM
+	if state, _ = m.log.getState(); token.Role == identity.RoleRouter {
+		response.RouterASN = m.buildJoinedRouter(state, token, input).ASN
+	}
 	return response, nil
+}
+
+// buildJoinedRouter returns the enrolment of a router after its join. It keeps the enrolled settings that the join does not replace.
+func (m *joinServer) buildJoinedRouter(state memberlog.State, token memberlog.JoinToken, input api.JoinRequest) memberlog.Router {
+	enrolled, _ := state.Routers.FindRouter(token.Name)
+	router := memberlog.Router{Name: token.Name, ASN: cmp.Or(token.RouterASN, enrolled.ASN)}
+	if router.ASN == m.Settings.ASN {
+		router.ASN = 0
+	}
+	if input.IsConfigKept { // A new configuration dials the CA and has Pathseal caches.
+		router.Address, router.StandardRTR = enrolled.Address, enrolled.StandardRTR
+	}
+	return router
 }
 
 // useToken returns token with its use. That, the certificate's record and a router's enrolment are one commit,
@@ -176,13 +191,10 @@ func (m *joinServer) useToken(request *http.Request, input api.JoinRequest, key 
 	if err != nil || token.Use != nil {
 		return token, err
 	}
-	isKnown, err := m.tlsService.HasCertificate(m.getTokenHolder(token))
-	if err != nil {
-		return token, err
-	}
+	// No CA knows that a name is new, because any copy of the authority directory can issue a certificate.
 	leaf := identity.LeafRequest{
 		Role: token.Role, Name: token.Name, PublicKey: key.PublicKey,
-		SupersedesEarlier: token.Role == identity.RoleRouter && (isKnown || token.MayReplace),
+		SupersedesEarlier: token.Role == identity.RoleRouter,
 	}
 	chain, err := m.tlsService.IssueCertificate(request.Context(), leaf)
 	if err == nil { // A revocation that precedes the certificate does not cover it, so the commit must know of it.
@@ -206,7 +218,7 @@ func (m *joinServer) useToken(request *http.Request, input api.JoinRequest, key 
 			return nil, err
 		}
 		if token.Use = &use; token.Role == identity.RoleRouter {
-			events, err = planEnrolment(author, state, memberlog.Router{Name: token.Name, ASN: token.RouterASN})
+			events, err = planEnrolment(author, state, m.buildJoinedRouter(state, token, input))
 		}
 		events = append(events, author.RecordTLSCertificates(state, []identity.CertificateRecord{record}, use.Time)...)
 		return append(events, author.UseToken(token.Digest, use)), err

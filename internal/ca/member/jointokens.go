@@ -105,9 +105,9 @@ func (m *joinServer) handleTokenRequest(request *http.Request, input api.JoinTok
 	author := m.newAuthor(request)
 	logged := memberlog.JoinToken{
 		Digest: token.Secret.ComputeDigest(), Role: input.Role, Name: input.Name, CreatedBy: author.Actor, MayReplace: input.Replace,
-		HolderRevokedAt: m.Daemon.Credentials.GetRevocationTime(token.Holder),
+		HolderRevokedAt: m.Daemon.Credentials.GetRevocationTime(token.Holder), RouterASN: input.RouterASN,
 	}
-	if logged.RouterASN, err = m.normalizeRouterASN(input.RouterASN); err != nil {
+	if _, err := m.normalizeRouterASN(input.RouterASN); err != nil {
 		return api.JoinToken{}, err
 	}
 	for _, certificate := range request.TLS.PeerCertificates {

@@ -144,7 +144,7 @@ func runMember(ctx context.Context, n *ca.Node) error {
 	tasks := append(m.log.listTasks(), m.runEventLoop, m.watchDecisions, m.log.runCommits, m.runRevocations, m.importHistory, watchGates)
 	err = n.RunTasks(ctx, m.recoverRouters, append(tasks, m.connections.Run, m.openTLSService().Run)...)
 	m.saver.waitForSaves()
-	return errors.Join(err, m.events.file.Close())
+	return errors.Join(err, m.events.closeFile())
 }
 
 func newMember(shared *ca.Node, loaded *ca.LoadedConfig) (*member, error) {
@@ -173,10 +173,7 @@ func newMember(shared *ca.Node, loaded *ca.LoadedConfig) (*member, error) {
 	}
 	m.readDecisions()
 	m.reconcileMachines(time.Now())
-	m.events, err = openEventLog(loaded.EventLogFile.String())
-	if err != nil {
-		return nil, err
-	}
+	m.events = openEventLog(loaded.EventLogFile.String())
 	if !m.IsHosted() {
 		m.history = m.events.buildIndex()
 	}

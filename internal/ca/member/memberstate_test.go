@@ -68,9 +68,8 @@ func TestReleasedRouterStateOpensWhole(t *testing.T) {
 }
 
 func TestReleasedEventLogGivesTheKeyHistory(t *testing.T) {
-	log := eventLog{file: testutil.Must(os.Open(releasedMemberDirectory + "events.jsonl"))}
+	log := eventLog{path: releasedMemberDirectory + "events.jsonl"}
 	history := log.buildIndex().BuildHistory(nil, nil, true, time.Now())
-	require.NoError(t, log.file.Close())
 	require.Len(t, history.Rollovers, 4)
 	assert.Contains(t, history.Rollovers[2].Actor, "operator")
 	first, second := history.Keys[0], history.Keys[1]
@@ -142,12 +141,12 @@ func TestRecordHasCapacityForAnEmergencyOfEveryRouter(t *testing.T) {
 func TestEventLogDropsAPartialLine(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "events.jsonl")
 	require.NoError(t, os.WriteFile(path, []byte("{\"version\":1}\n{\"vers"), 0o600))
-	log := testutil.Must(openEventLog(path))
+	log := openEventLog(path)
 	require.NoError(t, log.appendEvents([]api.KeyEvent{{Version: api.KeyEventVersion, Router: "r1"}}))
 	if events := testutil.Must(log.readEvents()); len(events) != 2 || events[1].Router != "r1" {
 		t.Errorf("events are %+v, expected the complete one and the new one", events)
 	}
-	require.NoError(t, log.file.Close())
+	require.NoError(t, log.closeFile())
 }
 
 func TestNewEnrolmentKeepsARoutersSuspensionButNotItsSettings(t *testing.T) {

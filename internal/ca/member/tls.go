@@ -22,6 +22,14 @@ func (m *member) openTLSService() *tlsauthority.Service {
 	return service
 }
 
+// recordStandbyCertificates keeps the log's inventory complete while this host is a standby.
+func (h *hostLog) recordStandbyCertificates(ctx context.Context) error {
+	if h.node.IsHosted() {
+		return nil
+	}
+	return (&tlsauthority.Service{Issuer: h.node.GetTLSIssuer(), Daemon: h.node.Daemon, Log: h}).RunStandby(ctx)
+}
+
 // GetInventory implements tlsauthority.Log.
 func (h *hostLog) GetInventory() (identity.Inventory, bool) {
 	view := h.GetView()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -42,12 +43,6 @@ func revokeHolder(authority *identity.Authority, holder identity.Identity, inven
 		}
 	}
 	return err
-}
-
-// HasCertificate reports whether the directory or the log has the record of a certificate of holder.
-func (s *Service) HasCertificate(holder identity.Identity) (bool, error) {
-	authority, err := identity.LoadAuthority(s.Directory)
-	return err == nil && s.hasRecord(authority, holder), err
 }
 
 func (s *Service) hasRecord(authority *identity.Authority, holder identity.Identity) bool {
@@ -92,6 +87,7 @@ func (s *Service) applyRevocation(ctx context.Context, revoke func(*identity.Aut
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
 	if err := s.publishRevocations(ctx, revoking); err != nil {
+		notify.Send(s.RevocationPending)
 		return httpapi.Errorf(http.StatusServiceUnavailable, "the revocation is recorded but not confirmed; repeat it: %w", err)
 	}
 	return nil

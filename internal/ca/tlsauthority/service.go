@@ -15,7 +15,9 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -58,6 +60,8 @@ type Service struct {
 	Cycle           time.Duration
 	// IsHosted means that no command issues certificates in the directory.
 	IsHosted bool
+	// RevocationPending, unless nil, is signalled when the directory has a revocation that the repository has not confirmed.
+	RevocationPending chan<- struct{}
 
 	renewalMutex sync.Mutex
 }
@@ -74,8 +78,8 @@ func (s *Service) RegisterHandlers() {
 	})
 }
 
-// Run answers the queued requests, and reviews the certificates once per cycle, until ctx ends. During a replacement of the root
-// it also reviews them after each change of the authority file, because the retirement waits for the log to have the new ones.
+// Run answers the queued requests, and reviews the certificates once per cycle, until ctx ends.
+// It also reviews them after each change of the authority file, because the retirement of a root relies on the log.
 func (s *Service) Run(ctx context.Context) error {
 	review := time.After(min(s.Cycle, time.Minute))
 	var filePoll <-chan time.Time
@@ -92,38 +96,69 @@ func (s *Service) Run(ctx context.Context) error {
 			err = s.reviewCertificates(ctx)
 			review = time.After(max(s.Cycle, time.Second))
 		case <-filePoll:
-			reviewedFile, err = s.reviewChangedFile(ctx, reviewedFile)
+			reviewedFile, err = s.reviewChangedFile(ctx, reviewedFile, s.reviewCertificates)
 		case <-ctx.Done():
 			return nil
 		}
-		if err != nil && ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) {
-			s.Daemon.Logger.Warn("the work on the TLS certificates failed, and is repeated", "error", err)
-		}
+		s.logFailure(ctx, err)
+	}
+}
+
+// RunStandby gives the log what commands have issued in a standby's directory, such as its own credentials, until ctx ends.
+// It needs only Issuer.Directory, Daemon and Log.
+func (s *Service) RunStandby(ctx context.Context) error {
+	var recordedFile fs.FileInfo
+	for clock.Sleep(ctx, identity.ReloadInterval) {
+		var err error
+		recordedFile, err = s.reviewChangedFile(ctx, recordedFile, func(ctx context.Context) error {
+			authority, err := identity.LoadAuthority(s.Directory)
+			if err != nil {
+				return err
+			}
+			return s.recordCertificates(ctx, authority)
+		})
+		s.logFailure(ctx, err)
+	}
+	return nil
+}
+
+func (s *Service) logFailure(ctx context.Context, err error) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) {
+		s.Daemon.Logger.Warn("the work on the TLS certificates failed, and is repeated", "error", err)
 	}
 }
 
 // reviewChangedFile returns the version of the authority file that needs no further review. previous is the last result, or nil.
-func (s *Service) reviewChangedFile(ctx context.Context, previous fs.FileInfo) (fs.FileInfo, error) {
+func (s *Service) reviewChangedFile(ctx context.Context, previous fs.FileInfo, review func(context.Context) error) (fs.FileInfo, error) {
 	file, _ := os.Stat(filepath.Join(s.Directory, identity.AuthorityFileName)) // The periodic review reports an unreadable file.
 	if file == nil || previous != nil && os.SameFile(file, previous) && file.ModTime().Equal(previous.ModTime()) {
 		return previous, nil
 	}
-	authority, err := identity.LoadAuthority(s.Directory)
-	if err != nil || !authority.IsReplacingRoot() || authority.ASN() == identity.FederationASN {
-		return file, err
+	if s.Daemon.Credentials.Identity().IsFederation() { // Its commands read the directory itself.
+		return file, nil
 	}
 	if _, hasLog := s.Log.GetInventory(); !hasLog {
 		return previous, nil
 	}
-	if err := s.reviewCertificates(ctx); err != nil {
+	err := review(ctx)
+	if _, isInvalid := errors.AsType[*config.InputError](err); err != nil && !isInvalid {
 		return previous, err
 	}
-	return file, nil
+	return file, err
 }
 
 // loadKnownAuthority returns the authority with the revocations that the process and the directory have.
 func (s *Service) loadKnownAuthority() (*identity.Authority, error) {
 	return loadAuthority(s.Directory, s.Daemon.Credentials.GetTrustUpdate())
+}
+
+// LoadRoots returns the content of a holder's ca_file, with the revocations that the process and the directory have.
+func (s *Service) LoadRoots() ([]byte, error) {
+	authority, err := s.loadKnownAuthority()
+	if err != nil {
+		return nil, err
+	}
+	return authority.RootPEM(), nil
 }
 
 // reviewCertificates sets the alarms, and gives the log what commands have issued in the directory, so that every host knows it.
@@ -152,6 +187,11 @@ func (s *Service) reviewCertificates(ctx context.Context) error {
 	s.Daemon.Alarms.Set(len(expiring) > 0, alarmOperatorExpiring, daemon.SeverityWarning,
 		fmt.Sprintf("%d operators and viewers must use their credentials at this CA, or get new ones, before they expire: %s",
 			len(expiring), formatNames(expiring)))
+	return s.recordCertificates(ctx, authority)
+}
+
+// recordCertificates gives the log the records that only authority has.
+func (s *Service) recordCertificates(ctx context.Context, authority *identity.Authority) error {
 	inventory, hasLog := s.Log.GetInventory()
 	missing := inventory.ListMissing(authority.ListLeafRecords(), time.Now())
 	if !hasLog || len(missing) == 0 {

@@ -82,6 +82,8 @@ type HostedMember struct {
 	// Alarms holds the codes of the CA's alarms.
 	Alarms []string `json:"alarms,omitempty"`
 	Error  string   `json:"error,omitempty"`
+	// FileError says why no CA could start from this process's copy of the files. Another process then sends its own.
+	FileError string `json:"file_error,omitempty"`
 }
 
 // HostedFiles is the authority directory of a hosted member. It replaces one with a lower Version.

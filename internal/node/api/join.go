@@ -63,6 +63,8 @@ type JoinRequest struct {
 	ExpiresAt time.Time `json:"expires_at"`
 	// CertificateRequest is PKCS #10 in DER. Only its key is used.
 	CertificateRequest []byte `json:"certificate_request"`
+	// IsConfigKept means that the host keeps its configuration file, and takes only the credentials.
+	IsConfigKept bool `json:"config_kept,omitempty"`
 }
 
 // JoinResponse has a host's credentials, and the settings that it shares with its CA.

@@ -47,17 +47,26 @@ func (a *Authority) ExportTrustUpdate() []byte {
 // IsPublishedIn reports whether update, a result of MergeTrustUpdates, has every revocation that this authority has signed.
 // A member's CRL does not count beside its certificate from an earlier root, which new nodes cannot verify.
 func (a *Authority) IsPublishedIn(update []byte) bool {
+	published, err := parseBundle(update)
+	return err == nil && a.isPublishedIn(published)
+}
+
+// HasRevocationsOf is Authority.IsPublishedIn for the applied trust updates, which it need not parse again.
+func (c *Credentials) HasRevocationsOf(authority *Authority) bool {
+	return authority.isPublishedIn(c.getMaterial().received)
+}
+
+func (a *Authority) isPublishedIn(published bundle) bool {
 	if a.certificate == nil {
 		return true
 	}
-	published, err := parseBundle(update)
 	if known := published.findMemberAuthority(a.certificate.SubjectKeyId); known != nil &&
 		!bytes.Equal(known.AuthorityKeyId, a.certificate.AuthorityKeyId) && known.NotBefore.Before(a.certificate.NotBefore) {
 		return false
 	}
 	isForeign := func(list *x509.RevocationList) bool { return !isListOf(list, a.certificate) }
 	publishedLists := slices.DeleteFunc(slices.Concat(published.lists, published.memberLists), isForeign)
-	return err == nil && !slices.ContainsFunc(a.parseOwnBundle().lists, func(list *x509.RevocationList) bool {
+	return !slices.ContainsFunc(a.parseOwnBundle().lists, func(list *x509.RevocationList) bool {
 		return !isForeign(list) && hasNewEntry(list, a.certificate, publishedLists...)
 	})
 }

@@ -214,3 +214,18 @@ func (a *Authority) ListDerivationSecrets() ([][]byte, error) {
 	secret, err := hkdf.Key(sha256.New, scalar, nil, "pathseal CA key derivation secret v1", sha256.Size)
 	return append([][]byte{secret}, a.previousSecrets...), err
 }
+
+// FindLaterCertificate returns the arguments of InstallCertificate if the files of credentials have a certificate for the authority's
+// key from a later root than its own, and otherwise nil. Another copy of the authority has then installed it, and issued those files.
+func (a *Authority) FindLaterCertificate(credentials *Credentials) (certificatePEM, rootPEM []byte) {
+	material := credentials.getMaterial()
+	if a.certificate == nil || len(material.chain) < 2 {
+		return nil, nil
+	}
+	issuer := material.chain[1]
+	if !isMemberAuthority(issuer) || !isSameKey(a.certificate.PublicKey, issuer.PublicKey) ||
+		bytes.Equal(issuer.AuthorityKeyId, a.certificate.AuthorityKeyId) || !issuer.NotBefore.After(a.certificate.NotBefore) {
+		return nil, nil
+	}
+	return encodePEM(certificateBlock, issuer.Raw), material.leaf.RootPEM
+}

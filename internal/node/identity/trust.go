@@ -26,8 +26,8 @@ type trustStore struct {
 	revocations revocationTimes
 	// memberLists holds every other CRL, under the key identifier that it claims. Signatures are checked on use.
 	memberLists map[string][]memberList
-	// file is the content of Files.CAFile.
-	file bundle
+	// file is the content of Files.CAFile, and received that of the trust updates.
+	file, received bundle
 	// anchoredLeaves holds the digests of up to maxAnchoredLeafCount leaves that are known to descend from an active root.
 	anchoredLeaves    sync.Map
 	anchoredLeafCount atomic.Int32
@@ -50,7 +50,8 @@ func parseTrustStore(rootPEM, update []byte, ownChain ...*x509.Certificate) (*tr
 	}
 	lists := slices.Concat(file.lists, received.lists)
 	store := &trustStore{
-		file: file, roots: selectRoots(file.certificates, received.certificates, ownChain, lists), memberLists: map[string][]memberList{},
+		file: file, received: received, roots: selectRoots(file.certificates, received.certificates, ownChain, lists),
+		memberLists: map[string][]memberList{},
 	}
 	var rootLists []*x509.RevocationList
 	memberLists := received.memberLists

@@ -146,6 +146,29 @@ test "$(pathseal tls list | grep -cE 'lulea .*valid')" = 1
 `)
 }
 
+func TestRouterJoinRevokesUnrecordedCredentialsAndKeepsTheEnrolledSettings(t *testing.T) {
+	startGuideFederation(t).Run(joinFunctions + `
+pathseal federation certify federation as64500-request.json --asn 64500 --additional-asn 64496 --replace --output response.json
+mkdir copy; cp as64500/{ca.pem,tls-authority.json} copy
+pathseal tls issue copy router lulea --output earlier
+token=$(wait_until create_token router lulea --router-asn 64496)
+pathseal join "$token" --directory first --listen 127.0.2.2:1790 --api-listen 127.0.2.2:8443
+has_output 'remote error: tls' pathseal health --server 127.0.2.10:8443 --credentials earlier
+
+# The CA calls this router, which keeps its file in the next join.
+sed -i '/^cas = /d' first/router.toml
+pathseal ca enrol-router lulea 127.0.2.2:8443 --asn 64496
+pathseal join "$(create_token router lulea --replace)" --directory first
+start_daemon router first/router
+wait_until has_output '64496 +lulea +active' pathseal key list
+
+pathseal join "$(create_token router lulea --replace)" --directory second
+grep -x 'asn = 64496' second/router.toml
+pathseal join "$(create_token router lulea --replace --router-asn 64500)" --directory third
+grep -x 'asn = 64500' third/router.toml
+`)
+}
+
 func TestTokenIsSingleUseAcrossRestartTakeoverAndRestore(t *testing.T) {
 	shell := startGuideFederation(t)
 	shell.Run(joinFunctions + `

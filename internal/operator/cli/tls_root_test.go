@@ -3,6 +3,8 @@ package cli
 import (
 	"strings"
 	"testing"
+
+	"pathseal.example/pathseal/internal/lab/labtest"
 )
 
 // hostedMemberScript continues the deployment guide with the hosted member AS64502, its operator bo and its router lulea.
@@ -57,6 +59,39 @@ as_hosted token create router lulea --replace | pathseal join - --directory lule
 wait_until has_output 'remote error: tls' pathseal key list --credentials previous
 for name in rejoined absent; do pathseal key list --credentials $name; done
 as_hosted rollover start lulea --emergency --wait
+
+# A join's ca.pem lacks the retired root, although no command has changed the hosted CA's files since.
+count_certificates() { grep -c 'BEGIN CERTIFICATE' "$1"; }
+as_hosted token create viewer late | pathseal join - --directory late
+test "$(count_certificates late/ca.pem)" = "$(count_certificates federation/ca.pem)"
+`)
+}
+
+func TestTLSRootIsNotRetiredBeforeAStandbyOrAMemberWithoutALogHasMoved(t *testing.T) {
+	const finish = "pathseal federation replace-tls-root federation --finish"
+	addStandby := labtest.ExtractScript(t, manualDirectory+"takeover.md", "Take over")
+	startGuideFederation(t).Run(strings.Replace(tlsFunctions, finish, "", 1) + addStandby + `
+wait_until has_output 'ca +standby' pathseal tls list
+pathseal member request as64502 --asn 64502 --output as64502-request.json
+pathseal federation certify federation as64502-request.json --asn 64502 --prefix 192.0.2.0/24 --output as64502-response.json
+replace_tls_root
+pathseal federation renew federation as64502-request.json --asn 64502 --output as64502-response.json
+has_output 'first: pathseal://as64500/ca/standby, as64502 \(its CA lists no credentials' ` + finish + `
+
+# The standby gets only its three files, and can still issue and revoke.
+pathseal federation revoke federation --asn 64502
+pathseal tls issue as64500 ca standby --output as64500-standby/tls/ca
+wait_until has_output tls_authority_outdated pathseal health
+cp as64500-standby/tls/ca/ca.pem as64500-standby
+wait_until lacks_output tls_authority_outdated pathseal health
+` + finish + `
+pathseal ca takeover standby
+stop_daemon as64500/ca
+export PATHSEAL_SERVER=127.0.2.11:8443
+wait_until pathseal token list
+pathseal token create operator eve | pathseal join - --directory eve
+pathseal tls revoke operator eve
+is_refused eve 127.0.2.1:8443
 `)
 }
 

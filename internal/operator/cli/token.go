@@ -47,7 +47,7 @@ func newTokenCreateCommand() *cobra.Command {
 		})
 	flags := command.Flags()
 	flags.Var((*asnFlag)(&memberASN), "asn", "the member's AS number (default: that of the credentials)")
-	flags.Var((*asnFlag)(&request.RouterASN), "router-asn", "the router's AS number, if it is an additional one of the member")
+	flags.Var((*asnFlag)(&request.RouterASN), "router-asn", "the router's AS number; by default the enrolled one, or the member's own")
 	flags.DurationVar((*time.Duration)(&request.Lifetime), "lifetime", defaultTokenLifetime, "time until the token expires, at most 720h")
 	flags.StringSliceVar(&request.Addresses, "ca", nil, "`HOST:PORT` at which the new host reaches each CA (default: the CAs of --server)")
 	flags.BoolVar(&request.Replace, "replace", false, "admit the name of an enrolled router; the join revokes its earlier credentials")

@@ -26,7 +26,8 @@ const (
 )
 
 // listPreviousRootLeaves returns the renewed members' holders that, by their logs, have credentials only from the root that is being
-// replaced. Unless members or clients remain too, it waits up to timeout for the result to become empty.
+// replaced. A member without a log, whose CA is of release 0.3.0 or has never run, stands for its unknown holders.
+// Unless members or clients remain too, it waits up to timeout for the result to become empty.
 func (f *Federation) listPreviousRootLeaves(
 	ctx context.Context, clients []identity.CertificateRecord, timeout time.Duration,
 ) ([]string, error) {
@@ -52,24 +53,26 @@ func (f *Federation) listPreviousRootLeaves(
 	if err != nil {
 		return nil, fmt.Errorf("read the members' TLS revocations: %w", err)
 	}
-	holders := make([][]identity.Identity, len(asns))
+	holders := make([][]string, len(asns))
 	var reads errgroup.Group
 	reads.SetLimit(maxParallelLogReads)
 	for index, asn := range asns {
 		reads.Go(func() error {
 			return f.pollInventory(ctx, authority.ID{ASN: asn, Enrolment: projection.Members[asn].Enrolment.SKI},
-				func(inventory identity.Inventory) bool {
-					holders[index] = root.ListPreviousRootLeaves(inventory, isRevoked)
+				func(inventory identity.Inventory, hasLog bool) bool {
+					holders[index] = nil
+					if !hasLog {
+						holders[index] = []string{fmt.Sprintf("as%d (its CA lists no credentials: start or upgrade it)", asn)}
+					}
+					for _, holder := range root.ListPreviousRootLeaves(inventory, isRevoked) {
+						holders[index] = append(holders[index], holder.String())
+					}
 					return len(holders[index]) == 0 || !time.Now().Before(deadline)
 				})
 		})
 	}
 	err = reads.Wait()
-	var names []string
-	for _, holder := range slices.Concat(holders...) {
-		names = append(names, holder.String())
-	}
-	return names, err
+	return slices.Concat(holders...), err
 }
 
 // readLeafRevocations returns a function that reports whether the repository has a revocation of a record's certificate.
@@ -89,7 +92,7 @@ func (f *Federation) readLeafRevocations(ctx context.Context) (func(identity.Cer
 }
 
 // pollInventory passes the inventory in the member's log id to isDone until that returns true.
-func (f *Federation) pollInventory(ctx context.Context, id authority.ID, isDone func(identity.Inventory) bool) error {
+func (f *Federation) pollInventory(ctx context.Context, id authority.ID, isDone func(_ identity.Inventory, hasLog bool) bool) error {
 	log, err := logclient.Open(logclient.Options[memberlog.State]{
 		ID: id, Fold: memberlog.Fold{}, Repository: f.repository,
 		IsTrustedKey: func(model.SKI) bool { return true }, // The repository has verified the signers, and nothing is certified from this.
@@ -97,7 +100,10 @@ func (f *Federation) pollInventory(ctx context.Context, id authority.ID, isDone 
 	for err == nil {
 		var view logclient.View[memberlog.State]
 		view, err = log.Synchronize(ctx)
-		if errors.Is(err, publication.ErrNoLogs) || err == nil && isDone(view.State.TLSCertificates) {
+		if errors.Is(err, publication.ErrNoLogs) {
+			err = nil
+		}
+		if err == nil && isDone(view.State.TLSCertificates, view.Revision > 0) {
 			return nil
 		} else if err == nil && !clock.Sleep(ctx, inventoryPollInterval) {
 			err = ctx.Err()

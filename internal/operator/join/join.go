@@ -58,7 +58,7 @@ func Run(ctx context.Context, token jointoken.Token, options Options) (Result, e
 	if err != nil {
 		return Result{}, err
 	}
-	request := api.JoinRequest{Secret: token.Secret[:], ExpiresAt: token.ExpiresAt}
+	request := api.JoinRequest{Secret: token.Secret[:], ExpiresAt: token.ExpiresAt, IsConfigKept: result.IsConfigKept}
 	if request.CertificateRequest, err = identity.CreateLeafRequest(keyPEM); err != nil {
 		return Result{}, config.NewFileError(keyPath, err)
 	}
