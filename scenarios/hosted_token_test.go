@@ -94,7 +94,8 @@ func TestHostedCAPublishesATLSRevocationAfterAnOutage(t *testing.T) {
 	for _, replica := range replicas {
 		lab.killNode(replica)
 	}
-	lab.requireRefusal(1, "recorded but not confirmed", lab.buildOperatorCommand(64500, lab.active.APIAddress, "tls", "revoke", "operator", "bob"))
+	lab.requireRefusal(1, "recorded but not confirmed",
+		lab.buildOperatorCommand(64500, lab.active.APIAddress, "tls", "revoke", "operator", "bob"))
 	lab.waitForAlarm(lab.FindNode("ca:64500"), "tls_revocation_pending")
 	for _, replica := range replicas {
 		lab.startNode(replica)

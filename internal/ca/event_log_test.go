@@ -15,7 +15,9 @@ import (
 func TestCAWhoseEventLogCannotBeOpenedRevokesAndWritesItLater(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "history")
 	require.NoError(t, os.WriteFile(directory, nil, 0o600))
-	f := startFixture(t, 1, func(settings *ca.Config) { settings.EventLogFile = config.Path(filepath.Join(directory, "events.jsonl")) })
+	f := startFixture(t, 1, func(settings *ca.Config) {
+		settings.EventLogFile = config.Path(filepath.Join(directory, "events.jsonl"))
+	})
 	f.waitForAlarm("event_log_failed")
 	emergency := f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone)
 	require.NoError(t, os.Remove(directory))
