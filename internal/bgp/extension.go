@@ -34,6 +34,8 @@ const (
 	FeatureBatchSignatures Features = 0x10000
 	// FeatureRequiresBGPsec means that a relay session on which the router receives no BGPsec carries no route in either direction.
 	FeatureRequiresBGPsec Features = 0x20000
+	// FeatureAbbreviatedKeys means that the router takes the abbreviated keys of key communities as path keys too.
+	FeatureAbbreviatedKeys Features = 0x40000
 )
 
 // FeatureReplacementQuery lets a router ask an iBGP peer whether a withdrawal would leave it without a route.

@@ -70,6 +70,41 @@ func TestUnsignedIBGPRouteDoesNotWithdrawADowngradedRouteAtOnce(t *testing.T) {
 	third.waitForRoutes(0, nil)
 }
 
+// startWithBestExternalRoute returns an iBGP peer that has route 0 of upstream, and never confirms that it has the selected one.
+func startWithBestExternalRoute(t *testing.T, isSelectedSigned bool) (h *harness, upstream, third *testPeer) {
+	h = newHarness(t, time.Hour)
+	h.configureTwoPeers(routerASN, RoleInternal)
+	h.config.Peers[0].Role = RoleProvider
+	h.peerFeatures = bgp.FeatureReplacementQuery | bgp.FeatureMissingKeys | bgp.FeaturePathKeys
+	upstream, _, _ = h.startFabric()
+	border, third := h.connectTwoPeers(routerASN)
+	third.endFirstList()
+	queries := third.collectQueries(bgp.SubtypeReplacementQuery)
+	if isSelectedSigned {
+		upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+		third.waitForRoutes(1, h.upstreamKey)
+		border.announceRoutes(0, 1, h.originKey)
+	} else {
+		upstream.announceStripped(0, 1, h.originKey, h.upstreamKey)
+		third.waitForRoutes(1, nil)
+		border.announceStripped(0, 1, h.originKey)
+	}
+	waitForValue(t, "whether the router has asked", true, func() bool { return len(queries) > 0 })
+	return h, upstream, third
+}
+
+func TestBestExternalRouteBesideAnUnsignedRouteEndsWithItsWithdrawal(t *testing.T) {
+	_, upstream, third := startWithBestExternalRoute(t, false)
+	upstream.send(bgp.AppendWithdrawals(nil, []bgp.Prefix{makePrefix(0)}))
+	third.waitForRoutes(0, nil)
+}
+
+func TestBestExternalRouteGetsPathKeysWhenTheViewIsOutdated(t *testing.T) {
+	h, _, third := startWithBestExternalRoute(t, true)
+	third.sendMissingKeys(h.key)
+	third.waitForPathKeys(0, h.upstreamKey, h.originKey)
+}
+
 // configureReflectorClient adds a route reflector client and returns its router ID.
 func (h *harness) configureReflectorClient() netip.Addr {
 	clientID := netip.MustParseAddr("10.9.9.9")

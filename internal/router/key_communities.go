@@ -18,9 +18,8 @@ import (
 // A standard cache also withdraws a key after a scheduled rollover, when the update of its community may still be on its way.
 // That update gets half a cycle, which is what P4 leaves after the cache's own delay.
 func (s *validationSnapshot) rejectsAbbreviatedKey(id model.KeyID) bool {
-	withdrawnID, isWithdrawn := model.FindAbbreviated(s.missingKeys, id, func(missing model.KeyID) model.KeyID { return missing })
-	return s.view != nil && (isWithdrawn || s.view.Attested || s.getFreshTime() > 0) &&
-		s.view.IsAbbreviationRevoked(id, withdrawnID, time.Now().Add(-time.Duration(s.cycle)/2))
+	withdrawnID, _ := model.FindAbbreviated(s.withdrawnKeys, id, func(withdrawn model.KeyID) model.KeyID { return withdrawn })
+	return s.view != nil && s.view.IsAbbreviationRevoked(id, withdrawnID, time.Now().Add(-time.Duration(s.cycle)/2))
 }
 
 // addAbbreviations returns ids and their abbreviations.
@@ -53,10 +52,14 @@ func (l *link) startKeyCommunities(group *sync.WaitGroup) {
 		return
 	}
 	r := l.peer.router
+	if !r.config.BGPsec { // It adds none, and its view may be of another RPKI, so it passes on those that it receives.
+		l.sender.SetViewOutdated(true)
+		return
+	}
 	isNeeded, delay := r.views.getAppliedSnapshot().needsKeyCommunities(false)
 	l.sender.SetViewOutdated(isNeeded)
 	group.Go(func() {
-		for len(r.config.Caches) > 0 {
+		for {
 			select {
 			case <-l.session.Done():
 				return

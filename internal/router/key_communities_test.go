@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/bgp"
@@ -14,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/view"
 	"pathseal.example/pathseal/internal/rpki/rtr"
+	"pathseal.example/pathseal/internal/rpki/rtr/rtrtest"
 )
 
 // announceWithKeyCommunity sends the route with the given number unsigned.
@@ -94,4 +96,39 @@ func TestKeyCommunitiesStartBeforeTheViewIsStaleAndEndOnlyWithARecentRead(t *tes
 		assert.Equal(t, test.isNeeded, isNeeded, "%+v", test)
 		assert.True(t, isNeeded || test.age+delay <= 15*time.Minute, "%+v has the delay %v", test, delay)
 	}
+}
+
+func TestAbbreviatedKeysReachOnlyThePathsealPeersThatKnowThem(t *testing.T) {
+	t.Parallel()
+	for _, feature := range []bgp.Features{0, bgp.FeatureAbbreviatedKeys} {
+		h := newAdditionalHarness(t, time.Hour)
+		upstream, signed, _ := h.startFabric()
+		signed.speaker.Close()
+		waitForValue(t, "BGPsec sessions", 1, func() int { return len(h.getReport().Details.PeerIDs) })
+		h.peerFeatures = bgp.FeatureMissingKeys | bgp.FeaturePathKeys | feature
+		signed = h.connectPeer(signedASN, true)
+		signed.sendMissingKeys(h.key)
+		signed.endFirstList()
+		upstream.announceWithKeyCommunity(0, h.originKey)
+		if feature == 0 {
+			signed.waitForKeyCommunities(0)
+		} else {
+			signed.waitForKeyCommunities(0, h.originKey)
+		}
+	}
+}
+
+func TestRouterThatDoesNotSignPassesOnKeyCommunitiesUnderAFreshView(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.config.BGPsec = false
+	h.startRouter()
+	attestation, err := rtrtest.SignPosition(h.replica, model.Position{Epoch: 1, Serial: 1})
+	require.NoError(t, err)
+	waitForValue(t, "view", "fresh", func() string {
+		h.cache.Publish(rtr.Data{Attestation: attestation, ReadAt: clock.Now()})
+		return string(h.getStatus().View.State)
+	})
+	upstream, legacy := h.connectPeer(upstreamASN, false), h.connectPeer(legacyASN, false)
+	upstream.announceWithKeyCommunity(0, h.originKey)
+	legacy.waitForKeyCommunities(0, h.originKey)
 }

@@ -117,7 +117,8 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 		capabilities.Features |= bgp.FeatureAwaitsView
 	}
 	if r.config.BGPsec {
-		capabilities.Features |= bgp.FeatureBGPsecConfigured | bgp.FeaturePacked | bgp.FeatureBatchSignatures | bgp.FeaturePathKeys
+		capabilities.Features |= bgp.FeatureBGPsecConfigured | bgp.FeaturePacked | bgp.FeatureBatchSignatures |
+			bgp.FeaturePathKeys | bgp.FeatureAbbreviatedKeys
 	}
 	if credentials := r.signing.credentials; r.config.BGPsec && credentials != nil {
 		capabilities.ReporterID = api.ComputeReporterID(credentials.Identity().ASN, credentials.Identity().Name)

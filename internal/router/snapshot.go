@@ -28,6 +28,8 @@ type validationSnapshot struct {
 	retired map[model.KeyID]time.Duration
 	// missingKeys is the sorted result of listMissingKeys for all networks.
 	missingKeys []model.KeyID
+	// withdrawnKeys is the result of view.View.ListStandardWithdrawals.
+	withdrawnKeys []model.KeyID
 }
 
 // keyChanges lists the differences between the keys of two snapshots. A key that has lost one of its points is in added and in removed.
@@ -41,12 +43,13 @@ type keyChanges struct {
 func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, now view.Instant, logger *slog.Logger) (
 	derived *validationSnapshot, changes keyChanges,
 ) {
-	derived = &validationSnapshot{s.cycle, next, origins, s.keys, s.retired, s.missingKeys}
+	derived = &validationSnapshot{s.cycle, next, origins, s.keys, s.retired, s.missingKeys, s.withdrawnKeys}
 	if next == nil || s.view != nil && s.view.KeysVersion == next.KeysVersion && s.computeRetirementDelay(now.Boot) > 0 {
 		return derived, changes
 	}
 	derived.retired = s.deriveRetired(next, now)
 	derived.missingKeys = sortedset.New(derived.listMissingKeys(next, maxAnnouncedKeyCount/2, maxAnnouncedKeyCount), model.KeyID.Compare)
+	derived.withdrawnKeys = next.ListStandardWithdrawals()
 	derived.keys = maps.Clone(s.keys)
 	if derived.keys == nil {
 		derived.keys = make(map[model.KeyID]*ingress.Key, len(next.Keys))

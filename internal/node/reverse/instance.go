@@ -47,7 +47,7 @@ func (s instances) writeHeaders(header http.Header) {
 	}
 }
 
-// readInstances gives creation times that are not before the true ones. A missing header counts as a new instance.
+// readInstances gives creation times that are not before the true ones. A missing header gives a new instance with the id 0.
 func readInstances(header http.Header) (read instances) {
 	for index, name := range instanceHeaders {
 		var ageMilliseconds int64
@@ -57,10 +57,10 @@ func readInstances(header http.Header) (read instances) {
 	return read
 }
 
-// overlapsWith reports whether one of s already existed at answeredAt, when a different one of other answered the CA.
+// overlapsWith reports whether one of s already existed at answeredAt, when a different, known one of other answered the CA.
 func (s instances) overlapsWith(other instances, answeredAt time.Time) bool {
 	for index, instance := range s {
-		if instance.id != other[index].id && instance.createdAt.Before(answeredAt) {
+		if other[index].id != 0 && instance.id != other[index].id && instance.createdAt.Before(answeredAt) {
 			return true
 		}
 	}

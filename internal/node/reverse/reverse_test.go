@@ -252,3 +252,8 @@ func TestRenewalReplacesTheConnectionAndRevocationEndsIt(t *testing.T) {
 	_, err := authority.callRouter(t.Context(), "router")
 	require.ErrorIs(t, err, ErrNotConnected)
 }
+
+func TestRouterThatSentNoInstancesOverlapsWithNoOther(t *testing.T) {
+	returned := instances{newInstance(), newInstance()}
+	require.False(t, returned.overlapsWith(readInstances(http.Header{}), time.Now().Add(time.Second)))
+}

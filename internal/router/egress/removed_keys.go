@@ -55,6 +55,8 @@ func (s *Sender) SetViewOutdated(isOutdated bool) {
 	})
 	s.changeQueues(func(*rib.ReadTx) {
 		unsigned.AddIntersection(withKeys, &s.sentUnsigned)
+		unsigned.AddSet(&s.external.recent)
+		unsigned.AddSet(&s.external.old)
 		queued.AddIntersection(&unsigned, s.queue.advertised)
 	})
 }
@@ -68,8 +70,12 @@ func (b *batch) encodePathKeys(routes *group) []byte {
 	for _, hop := range routes.Hops {
 		b.pathKeys = bgpsec.AppendPathKey(b.pathKeys, model.KeyID{ASN: hop.ASN, SKI: hop.SKI})
 	}
+	session := b.sender.session
+	takesAbbreviations := !session.Encoding.PathKeys || session.Features.Has(bgp.FeatureAbbreviatedKeys)
 	for _, id := range routes.PathKeys {
-		b.pathKeys = bgpsec.AppendPathKey(b.pathKeys, id)
+		if takesAbbreviations || !id.IsAbbreviated() {
+			b.pathKeys = bgpsec.AppendPathKey(b.pathKeys, id)
+		}
 	}
 	return b.pathKeys
 }

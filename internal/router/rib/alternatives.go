@@ -34,7 +34,9 @@ func (t *ReadTx) MayHaveAlternative(index Index) bool {
 
 // publishAlternative takes ChangeAlternative or ChangeAlternativeSignatures.
 func (t *Tx) publishAlternative(index Index, kind ChangeKind) {
-	if (t.reportsAlternatives || t.reportsEqualRoutes && kind == ChangeAlternative) && t.getSelected(index).isPresent() {
+	selected := t.getSelected(index)
+	if selected.isPresent() &&
+		(t.reportsAlternatives || kind == ChangeAlternative && (t.reportsEqualRoutes || t.sources[selected.source].isInternal)) {
 		t.addBestChange(index, nil, 0, kind)
 	}
 }

@@ -56,7 +56,7 @@ const (
 	// ChangeSignatures means that the selected routes have new signatures and are otherwise the same.
 	ChangeSignatures
 	// ChangeAlternative means that the selected route stays, and that another may have changed. Unless SetReportsAlternatives
-	// is on, it is published only while a path-valid iBGP route is selected.
+	// is on, it is published only while an iBGP route is selected.
 	ChangeAlternative
 	// ChangeFormat is ChangeSignatures for routes that have another signature format or prefix set.
 	ChangeFormat

@@ -47,8 +47,6 @@ func (t *Tx) selectAfterChange(source *Source, index Index, previous, replacemen
 	}
 	if best := t.selectBest(candidates); best != previous {
 		t.setBest(index, best, previous)
-	} else if best.getState() == model.RouteValid && t.sources[best.source].isInternal {
-		t.addBestChange(index, nil, 0, ChangeAlternative)
 	} else {
 		t.publishAlternative(index, ChangeAlternative)
 	}

@@ -10,7 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/revocation"
 )
 
-func TestAbbreviationIsRevokedOnlyByAnUnscheduledRecordOrAStandardCache(t *testing.T) {
+func TestAbbreviationIsRevokedOnlyByAnUnscheduledRecord(t *testing.T) {
 	listRevoked := func(f *selectorFixture, asn uint32) (numbers []byte) {
 		for number := range byte(5) {
 			if f.view.IsAbbreviationRevoked(model.KeyID{ASN: asn, SKI: model.SKI{number}}, model.KeyID{}, f.now.Wall) {
@@ -27,7 +27,7 @@ func TestAbbreviationIsRevokedOnlyByAnUnscheduledRecordOrAStandardCache(t *testi
 
 	standard := newMixedFixture(t)
 	standard.deliverLater(firstStandardCache, 1, 4)
-	assert.Equal(t, []byte{0, 2, 3}, listRevoked(standard, 64500))
+	assert.Empty(t, listRevoked(standard, 64500), "the keys may be newer than the cache's data")
 	assert.Empty(t, listRevoked(standard, 64501), "the network may belong to another RPKI")
 }
 

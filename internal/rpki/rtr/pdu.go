@@ -155,7 +155,7 @@ func getLengthLimits(version uint8, kind pduType, extended bool) (minimum, maxim
 	case typeSubscription:
 		return 8 + cursorLength, 8 + cursorLength
 	case typeRevocations:
-		return recordsOffset, maxListPDULength
+		return 8 + cursorLength, maxListPDULength
 	case typeAttestation:
 		return 8, maxAttestationLength
 	case typeViewStatus, typeProbes, typeReport:

@@ -11,8 +11,8 @@ import (
 
 const (
 	cursorLength = 16
-	// recordsOffset is the length of a Revocations PDU's header, cursor and repository time.
-	recordsOffset = headerLength + cursorLength + 8
+	// repositoryTimeBit is in the header of a Subscription that asks for the repository's time, and of a Revocations PDU that has it.
+	repositoryTimeBit = 1
 )
 
 // RevocationReceiver holds the revocation records that a Client has received from its cache.
@@ -34,11 +34,11 @@ func (s *Server) SetRevocations(log *revocation.Log) {
 	}
 }
 
-func (s *Server) getRepositoryTime() time.Time {
-	if s.options.GetRepositoryTime == nil {
+func (s *serverSession) getRepositoryTime() time.Time {
+	if !s.sendsRepositoryTime || s.server.options.GetRepositoryTime == nil {
 		return time.Time{}
 	}
-	return s.options.GetRepositoryTime()
+	return s.server.options.GetRepositoryTime()
 }
 
 func (e *encoder) addCursor(cursor revocation.Cursor) {
@@ -51,21 +51,25 @@ func (d *decoder) readCursor() revocation.Cursor {
 }
 
 func (e *encoder) addSubscription(cursor revocation.Cursor) {
-	defer e.endPDU(e.beginPDU(typeSubscription, 0))
+	defer e.endPDU(e.beginPDU(typeSubscription, repositoryTimeBit))
 	e.addCursor(cursor)
 }
 
+// addRevocations omits a zero repositoryTime.
 func (e *encoder) addRevocations(records []*revocation.Record, next revocation.Cursor, repositoryTime time.Time) {
-	defer e.endPDU(e.beginPDU(typeRevocations, 0))
+	hasTime := !repositoryTime.IsZero()
+	defer e.endPDU(e.beginPDU(typeRevocations, uint16(repositoryTimeBit*encodeFlag(hasTime))))
 	e.addCursor(next)
-	e.addUint64(uint64(max(repositoryTime.UnixMilli(), 0)))
+	if hasTime {
+		e.addUint64(uint64(repositoryTime.UnixMilli()))
+	}
 	e.buffer = revocation.AppendRecords(e.buffer, records)
 }
 
 func (s *serverSession) handleSubscription(message pdu) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.sentRevocations = new(newDecoder(message).readCursor())
+	s.sentRevocations, s.sendsRepositoryTime = new(newDecoder(message).readCursor()), message.getField()&repositoryTimeBit != 0
 }
 
 // findUnsentRevocations returns the log of current, which may be nil, if the router has subscribed and lacks its end. It requires s.mutex.
@@ -88,7 +92,7 @@ func (s *serverSession) sendRevocations(current *snapshot) error {
 	for log != nil && *s.sentRevocations != log.GetEnd() {
 		page := s.server.listRecords(log, *s.sentRevocations)
 		*s.sentRevocations = page.next
-		output.addRevocations(page.records, page.next, s.server.getRepositoryTime())
+		output.addRevocations(page.records, page.next, s.getRepositoryTime())
 		if err := s.flushOutput(output); err != nil {
 			return err
 		}
@@ -127,17 +131,20 @@ func (s *clientSession) receiveRevocations(message pdu) error {
 	if !s.isSubscribed {
 		return newError(CodeCorruptData, "PDU of type %d follows no subscription", message.getType())
 	}
-	records, err := revocation.ParseRecords(message[recordsOffset:])
+	body := newDecoder(message)
+	next, repositoryClock := body.readCursor(), clock.Remote{}
+	if message.getField()&repositoryTimeBit != 0 {
+		if len(body.remaining) < 8 {
+			return message.newMalformedError()
+		}
+		repositoryClock = clock.NewRemote(time.UnixMilli(int64(body.readUint64())), s.queriedAt, clock.Now())
+	}
+	records, err := revocation.ParseRecords(body.remaining)
 	if err != nil {
 		return message.newMalformedError()
 	}
 	if err := s.checkRevocation((*identity.Credentials).CheckRevocation); err != nil {
 		return err
-	}
-	body := newDecoder(message)
-	next, repositoryClock := body.readCursor(), clock.Remote{}
-	if milliseconds := body.readUint64(); milliseconds != 0 {
-		repositoryClock = clock.NewRemote(time.UnixMilli(int64(milliseconds)), s.queriedAt, clock.Now())
 	}
 	s.client.options.Revocations.AddRevocations(records, next, repositoryClock)
 	return nil

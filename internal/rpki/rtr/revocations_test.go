@@ -112,3 +112,16 @@ func TestCacheThatLacksTheRepositorysTimeStatesNone(t *testing.T) {
 		require.Equal(t, !repositoryTime.IsZero(), testutil.ReceiveValue(t, testTimeout, (chan bool)(receiver)))
 	}
 }
+
+func TestRevocationsHaveTheRepositorysTimeOnlyIfTheRouterAsks(t *testing.T) {
+	session := serverSession{server: &Server{options: ServerOptions{GetRepositoryTime: time.Now}}}
+	records := createRecords(1)
+	for flags, timeLength := range []int{0, 8} {
+		var subscription, output encoder
+		subscription.addSubscription(revocation.Cursor{})
+		subscription.buffer[3] = byte(flags)
+		session.handleSubscription(subscription.buffer)
+		output.addRevocations(records, revocation.Cursor{}, session.getRepositoryTime())
+		require.Equal(t, revocation.AppendRecords(nil, records), output.buffer[headerLength+cursorLength+timeLength:])
+	}
+}

@@ -56,7 +56,8 @@ type serverSession struct {
 	sentProbes   []api.Probe
 	reporterID   uint64 // 0 until listProbes needs it
 	// sentRevocations is nil unless the router has subscribed to the revocation records.
-	sentRevocations *revocation.Cursor
+	sentRevocations     *revocation.Cursor
+	sendsRepositoryTime bool
 }
 
 // getSessionID returns a different ID for each protocol version, as RFC 8210 recommends.
