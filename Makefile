@@ -7,8 +7,9 @@ HALF_CORE_COUNT := $(shell echo $$((($(CORE_COUNT) + 1) / 2)))
 # The commit of release v0.3.0.
 PREVIOUS_RELEASE := 8ca1e4a
 PREVIOUS_BINARY := .tools/$(PREVIOUS_RELEASE)/pathseal
+V040_BINARY := .tools/10718ff3/pathseal
 # The releases whose stored files no fixture covers. 8d20c4c precedes v0.3.0.
-STORED_BINARIES := .tools/8d20c4c/pathseal $(PREVIOUS_BINARY)
+STORED_BINARIES := .tools/8d20c4c/pathseal $(PREVIOUS_BINARY) $(V040_BINARY)
 
 export CGO_ENABLED := 0
 
@@ -60,12 +61,13 @@ interop: build ## Test against BIRD, FRR, rpki-client and others (needs Debian 1
 	go test -tags interop -count 1 -timeout 30m -v ./interop
 
 upgrade known-issues: export PATHSEAL_PREVIOUS_BINARY := $(CURDIR)/$(PREVIOUS_BINARY)
+upgrade known-issues: export PATHSEAL_V040_BINARY := $(CURDIR)/$(V040_BINARY)
 upgrade: export PATHSEAL_STORED_BINARIES := $(abspath $(STORED_BINARIES))
-upgrade: build $(STORED_BINARIES) ## Upgrade running nodes from the previous release (needs the git history and Debian 12)
+upgrade: build $(STORED_BINARIES) ## Upgrade running nodes from v0.3.0 and v0.4.0 (needs the git history and Debian 12)
 	interop/unpack-tools.sh
 	go test -tags interop -count 1 -timeout 30m -v -run 'RollingUpgrade|TwoReleases|StoppedFederation' ./scenarios/upgrade ./internal/repo ./interop
 
-known-issues: build $(PREVIOUS_BINARY) ## Check that each known issue still shows (needs root and the programs that .ci/run installs)
+known-issues: build $(PREVIOUS_BINARY) $(V040_BINARY) ## Check that each known issue still shows (needs root and the programs that .ci/run installs)
 	interop/unpack-tools.sh
 	go test -tags knownissues -count 1 -timeout 3h -parallel $(HALF_CORE_COUNT) -v ./knownissues
 

@@ -23,6 +23,11 @@ func (m *fabricModel) scheduleOn(router *modelRouter, delay time.Duration, actio
 
 func (r *modelRouter) isPaused() bool { return !r.pausedAt.IsZero() }
 
+// hasOutlastedSessions reports whether the router has been paused for the hold time.
+func (m *fabricModel) hasOutlastedSessions(router *modelRouter) bool {
+	return router.isPaused() && m.now.Sub(router.pausedAt) >= modelHoldTime
+}
+
 // pauseRouter stops the router for duration. Its sessions outlast less than the hold time.
 func (m *fabricModel) pauseRouter(router *modelRouter, duration time.Duration) {
 	if router.isDown || router.isPaused() {

@@ -30,6 +30,7 @@ const modelMessageDelay = 200 * time.Millisecond
 // See checkSwitch and checkRevocation for the invariants.
 func TestIslandGatesOnModel(t *testing.T) {
 	t.Run("without hangs", func(t *testing.T) { checkGatesOnModel(t, false) })
+	t.Run("with hangs", func(t *testing.T) { checkGatesOnModel(t, true) })
 }
 
 func checkGatesOnModel(t *testing.T, hasHangs bool) {
@@ -504,6 +505,9 @@ func (m *fabricModel) checkRevocation() {
 				continue
 			}
 			m.check(!route.isIntact(), "%s has a route under the old key", router.id.name)
+			if m.hasOutlastedSessions(router) { // It drops that route when it resumes, before it sends any.
+				continue
+			}
 			isHidden := slices.ContainsFunc(m.routers, func(other *modelRouter) bool { return m.mayLookDead(other) && route.crosses(other) })
 			m.check(!isStrict || isHidden || !router.wasInIsland, "%s has a route under the old key from a failed session", router.id.name)
 			isInformed := isStrict && router.wasInIsland && !m.hasSessionTimedOut && !router.wasCutOff

@@ -67,7 +67,8 @@ func (a *Aggregator) getSessionLinger(router *routerState) time.Duration {
 func haveSameSessions(x, y *api.RouterDetails) bool {
 	return slices.Equal(x.PeerIDs, y.PeerIDs) && slices.Equal(x.RelayFlags, y.RelayFlags) &&
 		slices.Equal(x.RetainedPeerIDs, y.RetainedPeerIDs) && slices.Equal(x.FormerPeerIDs, y.FormerPeerIDs) &&
-		slices.Equal(x.TimedOutPeerIDs, y.TimedOutPeerIDs) && x.HasPendingSessions == y.HasPendingSessions
+		slices.Equal(x.TimedOutPeerIDs, y.TimedOutPeerIDs) &&
+		x.HasPendingSessions == y.HasPendingSessions && x.MayHaveForgottenSessions == y.MayHaveForgottenSessions
 }
 
 // updateSessions follows a new report. It keeps for linger the sessions that a restart has made

@@ -85,6 +85,8 @@ type topology struct {
 	// expiresAt is when time alone may have changed a role. awaitsReport means that a router may yet report the end of its session.
 	expiresAt    time.Time
 	awaitsReport bool
+	// lastReinstalled is the latest vertex that linkForgottenSessions has linked.
+	lastReinstalled *vertex
 }
 
 func (a *Aggregator) buildTopology(now time.Time) *topology {
@@ -112,7 +114,7 @@ func (a *Aggregator) buildTopology(now time.Time) *topology {
 	}
 	for _, step := range []func(*vertex){
 		t.checkLiveness, t.addToSite, t.checkSite, t.checkForeignPeers, t.joinCluster, t.addToCluster, t.markPeers,
-		t.checkReset, t.assignRole,
+		t.checkReset, t.assignRole, t.linkForgottenSessions,
 	} {
 		for index := range t.vertices {
 			step(&t.vertices[index])
@@ -356,6 +358,15 @@ func (t *topology) assignRole(v *vertex) {
 	}
 }
 
+// linkForgottenSessions links the routers that have started without the record of their earlier sessions. A session
+// between two of them is in no report, and the routers behind each may still retain its routes.
+func (t *topology) linkForgottenSessions(v *vertex) {
+	if v.isReporting() && v.getDetails().MayHaveForgottenSessions {
+		linkVertices(v, cmp.Or(t.lastReinstalled, v))
+		t.lastReinstalled = v
+	}
+}
+
 // hasUnknownSessions reports whether the router has stopped or is starting, so that its next signatures may reach any island.
 func (v *vertex) hasUnknownSessions() bool {
 	return !v.isReporting() || v.getDetails().HasPendingSessions
@@ -367,8 +378,9 @@ func (v *vertex) hidesRouters() bool {
 }
 
 // hasStopped reports whether a peer has seen the router fail, and it has not reported since.
+// For a router without BGPsec sessions, its caches take the place of the peer.
 func (t *topology) hasStopped(v *vertex) bool {
-	hasWitness := v.isMissed
+	hasWitness := v.isMissed || v.isDisconnected && len(v.sessions) == 0 && !v.getDetails().HasPendingSessions
 	t.forEachPeer(v, sessionEstablished, func(peer *vertex) { hasWitness = hasWitness || t.isContradicted(v, peer) })
 	return v.isOverdue && hasWitness
 }

@@ -52,3 +52,27 @@ func TestForgottenSessionLingersForTheRoutersOwnTimers(t *testing.T) {
 	assert.Equal(t, 1, countAfter(linger-time.Second))
 	assert.Zero(t, countAfter(time.Minute))
 }
+
+func TestReinstalledRoutersMayHaveHadASessionWithEachOther(t *testing.T) {
+	f := newIslandFixture()
+	f.sendReport("a", "b:retained")
+	f.sendReport("d", "c:retained")
+	for _, name := range []string{"b", "c"} {
+		f.sendChangedReport(func(report *api.RouterReport) { report.Details.MayHaveForgottenSessions = true }, name)
+	}
+	assert.Contains(t, f.listAwaited(), "d")
+	f.sendReport("c")
+	assert.NotContains(t, f.listAwaited(), "d")
+}
+
+func TestKilledSignerWithoutBGPsecSessionsHoldsNoDrain(t *testing.T) {
+	f := newIslandFixture()
+	f.sendReport("a")
+	f.now = f.now.Add(testCycle / 2)
+	gate := api.GateQuery{Router: "a", Probe: testProbe}
+	assert.Equal(t, 1, f.EvaluateGate(64501, gate, f.now).BlockingRouterCount, "it may be cut off")
+	f.killRouter("a")
+	f.now = f.now.Add(maxSnapshotAge)
+	evidence := f.EvaluateGate(64501, gate, f.now)
+	assert.Zero(t, evidence.BlockingRouterCount+evidence.NonReportingCount)
+}

@@ -59,6 +59,7 @@ func (p *peer) hasPendingSession() bool {
 func (r *router) addSessions(details *api.RouterDetails, offeredAt time.Duration) {
 	// This is read first, so that a session which has just been established is pending or listed.
 	details.HasPendingSessions = r.isLingering(offeredAt) && r.peers.findPeer((*peer).hasPendingSession) != nil
+	details.MayHaveForgottenSessions = details.HasPendingSessions && r.previousSessions == nil
 	if linger := r.getSessionLinger(); linger > r.cycle.SessionLinger() {
 		details.SessionLinger = linger
 	}

@@ -27,11 +27,11 @@ func (r *router) getSessionsPath() string {
 	return filepath.Join(r.config.DataDirectory.String(), sessionsFileName)
 }
 
-// loadSessions returns the sessions of the previous process, or none if the file is missing or damaged.
+// loadSessions returns the sessions of the previous process, or nil if the file is missing or damaged.
 func (r *router) loadSessions() sessionEnds {
 	var saved map[uint64]time.Time
-	if content, err := os.ReadFile(r.getSessionsPath()); err == nil {
-		_ = json.Unmarshal(content, &saved)
+	if content, err := os.ReadFile(r.getSessionsPath()); err != nil || json.Unmarshal(content, &saved) != nil {
+		return nil
 	}
 	ends := sessionEnds{}
 	for id, endedAt := range saved {

@@ -60,6 +60,9 @@ func checkStoredFiles(f *fabric) {
 	for _, node := range f.Nodes {
 		f.requireExecutable(node, labtest.GetBinary(t))
 	}
+	if f.startsFromV040() { // Its standby keys have outlasted the stop of their CA and router, so an emergency would replace two keys.
+		f.runStep(func() { f.startRollover(api.RolloverRequest{Router: "r4"}) })
+	}
 	f.runStep(func() { f.startRollover(api.RolloverRequest{Router: "r4", Emergency: true}) })
 	checkState(func() {
 		require.NoError(t, f.supervisor.KillNodes(t.Context(), replicas...))

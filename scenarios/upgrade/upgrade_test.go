@@ -50,16 +50,17 @@ func TestRollingUpgradeKeepsRoutesAndKeys(t *testing.T) {
 		return slices.Index([]identity.Role{identity.RoleRepo, identity.RoleCache, identity.RoleRouter, identity.RoleCA}, node.Role)
 	}
 	compareRoles := func(a, b *inventory.Node) int { return cmp.Compare(getRoleRank(a), getRoleRank(b)) }
-	t.Run("by role", func(t *testing.T) { checkUpgrade(t, compareRoles) })
-	t.Run("by network", func(t *testing.T) {
-		checkUpgrade(t, func(a, b *inventory.Node) int { return cmp.Or(cmp.Compare(a.ASN, b.ASN), compareRoles(a, b)) })
-	})
+	compareNetworks := func(a, b *inventory.Node) int { return cmp.Or(cmp.Compare(a.ASN, b.ASN), compareRoles(a, b)) }
+	t.Run("by role", func(t *testing.T) { checkUpgrade(t, testutil.GetPreviousBinary(t), compareRoles) })
+	t.Run("by network", func(t *testing.T) { checkUpgrade(t, testutil.GetPreviousBinary(t), compareNetworks) })
+	t.Run("v0.4.0 by role", func(t *testing.T) { checkUpgrade(t, testutil.GetV040Binary(t), compareRoles) })
+	t.Run("v0.4.0 by network", func(t *testing.T) { checkUpgrade(t, testutil.GetV040Binary(t), compareNetworks) })
 }
 
 // checkUpgrade upgrades the nodes in the order of compareNodes, and the trust anchor last.
-func checkUpgrade(t *testing.T, compareNodes func(a, b *inventory.Node) int) {
+func checkUpgrade(t *testing.T, binary string, compareNodes func(a, b *inventory.Node) int) {
 	t.Parallel()
-	f := startPreviousRelease(t)
+	f := startRelease(t, binary)
 	f.createHistory()
 	backups := f.backUpCAs()
 	startedAt := time.Now()

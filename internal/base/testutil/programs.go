@@ -6,11 +6,19 @@ import (
 	"testing"
 )
 
-// GetPreviousBinary returns the executable of the previous release, or skips the test.
-func GetPreviousBinary(t testing.TB) string {
-	path := os.Getenv("PATHSEAL_PREVIOUS_BINARY")
+// V040BinaryVariable is the environment variable with the path of GetV040Binary.
+const V040BinaryVariable = "PATHSEAL_V040_BINARY"
+
+// GetPreviousBinary returns the executable of release v0.3.0, or skips the test.
+func GetPreviousBinary(t testing.TB) string { return getReleaseBinary(t, "PATHSEAL_PREVIOUS_BINARY") }
+
+// GetV040Binary returns the executable of release v0.4.0, or skips the test.
+func GetV040Binary(t testing.TB) string { return getReleaseBinary(t, V040BinaryVariable) }
+
+func getReleaseBinary(t testing.TB, variable string) string {
+	path := os.Getenv(variable)
 	if path == "" {
-		t.Skip("PATHSEAL_PREVIOUS_BINARY is not set: run 'make upgrade'")
+		t.Skipf("%s is not set: run 'make upgrade'", variable)
 	}
 	return path
 }

@@ -29,6 +29,8 @@ type RouterDetails struct {
 	TimedOutPeerIDs []uint64 `json:"timed_out_peer_ids,omitempty"`
 	// HasPendingSessions means that the router has just started to offer BGPsec, and that a configured peer may yet answer that.
 	HasPendingSessions bool `json:"has_pending_sessions,omitempty"`
+	// MayHaveForgottenSessions adds that it has found no record of the sessions of an earlier process.
+	MayHaveForgottenSessions bool `json:"may_have_forgotten_sessions,omitempty"`
 	// SessionLinger is the router's hold time plus its restart time, if that exceeds model.Cycle.SessionLinger.
 	SessionLinger time.Duration `json:"session_linger_ns,omitempty"`
 	// SigningSKI is the key with which the router signs, or zero. StartedAt is the start of its process.
