@@ -50,6 +50,8 @@ type Instance struct {
 	reporter  *progress.Reporter
 	nodes     []*inventory.Node
 	handles   []*supervisor.Handle
+	// Status is that with which the lab has converged. A later one may show, for example, a marker in transit.
+	Status Status
 }
 
 // Up starts the nodes of one host that are not running, and returns when the whole lab has
@@ -225,6 +227,8 @@ func (i *Instance) waitForConvergence(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	i.Status = summarizeStatus(m, lastStatus)
+	i.Status.Converged = true
 	return checkReachability(m, lastStatus)
 }
 

@@ -154,7 +154,7 @@ func newLabUpCommand() *cobra.Command {
 		if err := instance.Detach(); err != nil {
 			return err
 		}
-		return printLabStatus(command, lab.GetStatus(ctx, m, false))
+		return printLabStatus(command, instance.Status)
 	})
 	flags := command.Flags()
 	flags.StringVar(&options.Host, "host", "", "this machine's `NAME` in the lab's --hosts")
