@@ -74,6 +74,8 @@ type Attributes struct {
 	// all kinds, ATOMIC_AGGREGATE, AGGREGATOR with a 4-byte ASN, and unknown
 	// optional transitive attributes with the Partial flag set.
 	Transitive []byte
+	// KeepsNonTransitive means that the non-transitive extended communities in Transitive are also encoded for an external peer.
+	KeepsNonTransitive bool
 	// BGPsecPath is the BGPsec_PATH value, or nil for an unsigned route.
 	BGPsecPath []byte
 	// PathKeys holds the records of bgpsec.AppendPathKey. It is parsed and encoded only with Encoding.PathKeys or Encoding.KeyCommunities.
@@ -100,6 +102,7 @@ func splitAttribute(data []byte) (value, rest []byte, ok bool) {
 	return data[start:end], data[end:], true
 }
 
+// appendAttribute writes a wrong length for a value above 65,535 bytes. The caller rules that out, or checks the total length.
 func appendAttribute(dst []byte, flags, code byte, value []byte) []byte {
 	flags &= flagsOptionalTransitive | flagPartial
 	if len(value) > math.MaxUint8 {

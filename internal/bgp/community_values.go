@@ -3,6 +3,7 @@ package bgp
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"math"
 	"strconv"
 	"strings"
 )
@@ -64,15 +65,21 @@ func GetCommunityValues(transitive []byte, size int) []byte {
 }
 
 // ReplaceCommunityValues returns a copy of transitive in which values are the communities
-// of the given size. Empty values remove the attribute.
-func ReplaceCommunityValues(transitive []byte, size int, values []byte) []byte {
+// of the given size. Empty values remove the attribute. It returns transitive itself and false if values exceed
+// the 16-bit length of an attribute, or if transitive is truncated.
+func ReplaceCommunityValues(transitive []byte, size int, values []byte) (result []byte, ok bool) {
+	if len(values) > math.MaxUint16 {
+		return transitive, false
+	}
 	code := getCommunityCode(size)
 	flags := byte(flagsOptionalTransitive)
 	// The attribute replaces transitive[start:end]. A new one goes before the first higher type code.
 	start, end := len(transitive), len(transitive)
 	for rest := transitive; len(rest) > 0; {
 		offset := len(transitive) - len(rest)
-		_, rest, _ = splitAttribute(rest)
+		if _, rest, ok = splitAttribute(rest); !ok {
+			return transitive, false
+		}
 		if transitive[offset+1] == code {
 			start = offset
 			end = len(transitive) - len(rest)
@@ -83,9 +90,9 @@ func ReplaceCommunityValues(transitive []byte, size int, values []byte) []byte {
 			start, end = offset, offset
 		}
 	}
-	result := append(make([]byte, 0, len(transitive)-(end-start)+4+len(values)), transitive[:start]...)
+	result = append(make([]byte, 0, len(transitive)-(end-start)+4+len(values)), transitive[:start]...)
 	if len(values) > 0 {
 		result = appendAttribute(result, flags, code, values)
 	}
-	return append(result, transitive[end:]...)
+	return append(result, transitive[end:]...), true
 }

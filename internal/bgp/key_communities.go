@@ -46,7 +46,7 @@ func (u *Update) takeKeyCommunities() {
 	if u.pathKeyBuffer, u.communityBuffer = keys, others; len(keys) == 0 {
 		return
 	}
-	u.Attributes.Transitive = ReplaceCommunityValues(u.Attributes.Transitive, largeCommunitySize, others)
+	u.Attributes.Transitive, _ = ReplaceCommunityValues(u.Attributes.Transitive, largeCommunitySize, others) // The attribute shrinks.
 	if len(u.Attributes.PathKeys) == 0 {
 		u.Attributes.PathKeys = keys
 	}
@@ -76,5 +76,6 @@ func addKeyCommunities(transitive, pathKeys []byte) []byte {
 			}
 		}
 	}
-	return ReplaceCommunityValues(transitive, largeCommunitySize, communities)
+	transitive, _ = ReplaceCommunityValues(transitive, largeCommunitySize, communities) // allowsKeyCommunities has limited the length.
+	return transitive
 }

@@ -27,7 +27,7 @@ func transferAttributes(t testing.TB, attributes Attributes, sender, receiver En
 func TestPathKeysCrossALegacyRouterAsAbbreviatedLargeCommunities(t *testing.T) {
 	record := append([]byte{0, 0, 0xfb, 0xf4, 0, 0, 1, 2}, bytes.Repeat([]byte{9}, 16)...)
 	sent := Attributes{ASPath: buildASPath(1), PathKeys: slices.Concat(record, record),
-		Transitive: ReplaceCommunityValues(nil, largeCommunitySize, []byte{0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 3})}
+		Transitive: mustReplaceCommunities(nil, largeCommunitySize, []byte{0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 3})}
 	legacy := Encoding{FourByteASN: true}
 	forwarded := transferAttributes(t, sent, communityEncoding, legacy)
 	assert.Equal(t, []string{"1:2:3", "4288205000:64500:258"}, GetCommunities(forwarded.Transitive))
@@ -50,7 +50,7 @@ func FuzzKeyCommunities(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, communities []byte) {
 		communities = communities[:min(len(communities), MaxMessageLength)/largeCommunitySize*largeCommunitySize]
-		sent := Attributes{ASPath: buildASPath(1), Transitive: ReplaceCommunityValues(nil, largeCommunitySize, communities)}
+		sent := Attributes{ASPath: buildASPath(1), Transitive: mustReplaceCommunities(nil, largeCommunitySize, communities)}
 		others := slices.Concat(slices.DeleteFunc(slices.Collect(slices.Chunk(communities, largeCommunitySize)), isKeyCommunity)...)
 		received := transferAttributes(t, sent, communityEncoding, communityEncoding)
 		for hopCount := 0; received != nil && hopCount < 2; hopCount++ {
@@ -70,8 +70,8 @@ func TestKeyCommunitiesDoNotBringARouteNearAnotherRoutersLimits(t *testing.T) {
 		return len(transferAttributes(t, attributes, encoding, encoding).PathKeys) / PathKeyLength
 	}
 	withCommunities := func(count int) Attributes {
-		transitive := ReplaceCommunityValues(nil, 8, make([]byte, 8*10))
-		return Attributes{ASPath: buildASPath(1), Transitive: ReplaceCommunityValues(transitive, 4, make([]byte, 4*(count-10)))}
+		transitive := mustReplaceCommunities(nil, 8, make([]byte, 8*10))
+		return Attributes{ASPath: buildASPath(1), Transitive: mustReplaceCommunities(transitive, 4, make([]byte, 4*(count-10)))}
 	}
 	assert.Equal(t, 2, countKeys(withCommunities(62), communityEncoding))
 	assert.Zero(t, countKeys(withCommunities(63), communityEncoding))
@@ -79,4 +79,22 @@ func TestKeyCommunitiesDoNotBringARouteNearAnotherRoutersLimits(t *testing.T) {
 	extended := communityEncoding
 	extended.ExtendedMessages = true // The peer's own peers may lack them.
 	assert.Zero(t, countKeys(Attributes{ASPath: bytes.Repeat(AppendPrepended(nil, nil, 1, 250), 4)}, extended))
+}
+
+func mustReplaceCommunities(transitive []byte, size int, values []byte) []byte {
+	result, ok := ReplaceCommunityValues(transitive, size, values)
+	if !ok {
+		panic("values do not fit in an attribute")
+	}
+	return result
+}
+
+func TestReplaceCommunityValuesRefusesWhatItCannotEncode(t *testing.T) {
+	full := mustReplaceCommunities(nil, 4, make([]byte, 65532))
+	require.Len(t, GetCommunityValues(full, 4), 65532)
+	for _, test := range []struct{ transitive, values []byte }{{full, make([]byte, 65536)}, {full[:100], make([]byte, 4)}} {
+		result, ok := ReplaceCommunityValues(test.transitive, 4, test.values)
+		require.False(t, ok)
+		require.Equal(t, test.transitive, result)
+	}
 }

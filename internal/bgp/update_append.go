@@ -40,6 +40,18 @@ func AppendAnnouncements(dst []byte, encoding Encoding, attributes *Attributes, 
 	return dst, true
 }
 
+// MeasurePrefixSpace returns the longest prefix length with which AppendAnnouncements succeeds for family, or -1 if there is none.
+// It encodes a message, and returns the memory that it has used in place of scratch.
+func MeasurePrefixSpace(
+	scratch []byte, encoding Encoding, attributes *Attributes, nextHop netip.Addr, family Family,
+) (message []byte, maxBits int) {
+	message, fits := AppendAnnouncements(scratch[:0], encoding, attributes, nextHop, []Prefix{{Family: family}})
+	if !fits {
+		return message, -1
+	}
+	return message, 8 * (encoding.GetMaxMessageLength() - len(message))
+}
+
 // appendIPv4Update appends one UPDATE and returns how many prefixes it holds.
 func appendIPv4Update(dst []byte, encoding Encoding, attributes *Attributes, nextHop netip.Addr, prefixes []Prefix) ([]byte, int) {
 	start := len(dst)
@@ -105,7 +117,7 @@ func appendPrefixes(dst []byte, prefixes []Prefix, limit int) ([]byte, int) {
 }
 
 // AppendAttributes appends the wire form of attributes, without MP_REACH_NLRI.
-// It includes NEXT_HOP if nextHop is an IPv4 address.
+// It includes NEXT_HOP if nextHop is an IPv4 address. The caller must discard a result above 65,535 bytes.
 func AppendAttributes(dst []byte, encoding Encoding, attributes *Attributes, nextHop netip.Addr) []byte {
 	dst = append(dst, flagTransitive, attributeOrigin, 1, attributes.Origin)
 	needsAS4Path := false
@@ -135,9 +147,9 @@ func AppendAttributes(dst []byte, encoding Encoding, attributes *Attributes, nex
 		dst = appendAttribute(dst, flagOptional, attributeClusterList, attributes.ClusterList)
 	}
 	if len(attributes.PathKeys) > 0 && encoding.KeyCommunities && !encoding.PathKeys && attributes.allowsKeyCommunities() {
-		dst = appendTransitive(dst, encoding, addKeyCommunities(attributes.Transitive, attributes.PathKeys))
+		dst = appendTransitive(dst, encoding, addKeyCommunities(attributes.Transitive, attributes.PathKeys), attributes.KeepsNonTransitive)
 	} else if len(attributes.Transitive) > 0 {
-		dst = appendTransitive(dst, encoding, attributes.Transitive)
+		dst = appendTransitive(dst, encoding, attributes.Transitive, attributes.KeepsNonTransitive)
 	}
 	if needsAS4Path {
 		dst = appendAttribute(dst, flagsOptionalTransitive, attributeAS4Path, attributes.ASPath)
@@ -160,7 +172,7 @@ func AppendAttributes(dst []byte, encoding Encoding, attributes *Attributes, nex
 }
 
 // appendTransitive copies the attributes in transitive, adapted to encoding.
-func appendTransitive(dst []byte, encoding Encoding, transitive []byte) []byte {
+func appendTransitive(dst []byte, encoding Encoding, transitive []byte, keepsNonTransitive bool) []byte {
 	for {
 		value, rest, ok := splitAttribute(transitive)
 		if !ok {
@@ -174,7 +186,7 @@ func appendTransitive(dst []byte, encoding Encoding, transitive []byte) []byte {
 			if asn > math.MaxUint16 {
 				dst = appendAttribute(dst, flagsOptionalTransitive, attributeAS4Aggregator, value)
 			}
-		case (code == attributeExtendedCommunities || code == attributeIPv6ExtendedCommunities) && !encoding.Internal:
+		case (code == attributeExtendedCommunities || code == attributeIPv6ExtendedCommunities) && !encoding.Internal && !keepsNonTransitive:
 			dst = appendExternalCommunities(dst, flags, code, value)
 		default:
 			dst = appendAttribute(dst, flags, code, value)

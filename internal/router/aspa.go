@@ -32,7 +32,7 @@ func (a *routingAlarms) checkOwnASPA() {
 	var items []string
 	if record, isFound := a.router.views.getSnapshot().GetASPAs().FindRecord(a.router.config.ASN); isFound {
 		for _, p := range a.router.peers.listPeers() {
-			if p.config.Role == RoleProvider && !p.config.RouteServer && !record.HasProvider(p.config.ASN) {
+			if p.config.Role == RoleProvider && !record.HasProvider(p.config.ASN) {
 				items = append(items, fmt.Sprintf("%s (AS%d)", p.config.Name, p.config.ASN))
 			}
 		}

@@ -106,3 +106,11 @@ func TestOwnASPAThatOmitsAProviderRaisesAnAlarm(t *testing.T) {
 	h.publishASPAs(createASPA(routerASN, upstreamASN))
 	h.waitForRoutingAlarm("own_aspa_incomplete", false)
 }
+
+func TestOwnASPAThatOmitsATransitRouteServerRaisesAnAlarm(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.Peers[0].Role, h.config.Peers[0].RouteServer = RoleProvider, true
+	h.startFabric()
+	h.publishASPAs(createASPA(routerASN, 0))
+	h.waitForRoutingAlarm("own_aspa_incomplete", true)
+}

@@ -52,7 +52,7 @@ func TestLegacyPeerGetsKeyCommunitiesOnlyDuringAnOutage(t *testing.T) {
 
 	// This route fits in a message only without its key community.
 	attributes := bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, upstream.asn, 1), PathKeys: bgpsec.AppendPathKey(nil, newKey.getID()),
-		Transitive: bgp.ReplaceCommunityValues(nil, 4, make([]byte, bgp.MaxMessageLength-68))}
+		Transitive: encodeAttribute(attributeCommunities, make([]byte, bgp.MaxMessageLength-68))}
 	message, fits := bgp.AppendAnnouncements(nil, bgp.Encoding{FourByteASN: true, KeyCommunities: true}, &attributes, upstream.routerID,
 		[]bgp.Prefix{makePrefix(2)})
 	assert.True(t, fits)

@@ -109,7 +109,7 @@ func (q *peerRouteQuery) addAdvertised(tx *rib.ReadTx, index rib.Index) {
 	r := q.peer.router
 	export := q.sender.GetExport()
 	prefix := tx.GetPrefix(index)
-	route := q.sender.FindAdvertisedRoute(tx, index, &q.attributes)
+	route := q.sender.FindAdvertisedRoute(tx, index)
 	q.addDefaultRoutes(prefix.Family)
 	if route.Source == nil { // Its withdrawal is queued.
 		return

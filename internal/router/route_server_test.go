@@ -36,7 +36,7 @@ func encodeCommunities(texts ...string) (transitive []byte) {
 	for _, text := range texts {
 		community := testutil.Must(policy.ParseCommunity(text))
 		values := slices.Concat(bgp.GetCommunityValues(transitive, len(community)), []byte(community))
-		transitive = bgp.ReplaceCommunityValues(transitive, len(community), values)
+		transitive, _ = bgp.ReplaceCommunityValues(transitive, len(community), values)
 	}
 	return transitive
 }
@@ -389,4 +389,17 @@ func TestPackedRoutesOfEachClientVerifyAfterRandomChangesAndRollovers(t *testing
 			peer.verifyRoutes(slices.Concat(keys[:]...))
 		}
 	}
+}
+
+func TestRouteServerKeepsNonTransitiveCommunitiesBetweenClients(t *testing.T) {
+	h := newRouteServerHarness(t)
+	h.config.Peers[1].RouteServerClient, h.config.Peers[1].Role = false, RoleCustomer
+	upstream, customer, client := h.startFabric()
+	linkBandwidth := encodeAttribute(attributeExtended, []byte{0x40, 4, 0, 1, 0, 0, 0, 2})
+	attributes := bgp.Attributes{ASPath: encodeASPath(upstreamASN), Transitive: linkBandwidth, KeepsNonTransitive: true}
+	upstream.send(upstream.encodeAnnouncements(nil, attributes, makePrefix(0)))
+	client.waitForRoutes(1, nil)
+	customer.waitForRoutes(1, nil)
+	assert.Equal(t, []string{"0x4004000100000002"}, client.getRoute(0).communities)
+	assert.Empty(t, customer.getRoute(0).communities)
 }

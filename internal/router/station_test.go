@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -96,6 +97,9 @@ func (s *testStation) applyMessage(messageType byte, body []byte) {
 		}
 		for _, prefix := range slices.Concat(update.Announced[:]...) {
 			routes[prefix] = fmt.Sprint(bgp.AppendASNs(nil, update.Attributes.ASPath), bgp.GetCommunities(update.Attributes.Transitive))
+			if linkLocal := update.Attributes.LinkLocalNextHop; linkLocal.IsValid() {
+				routes[prefix] += fmt.Sprint(" ", update.NextHop[bgp.IPv6], " ", linkLocal)
+			}
 		}
 	}
 }
@@ -259,4 +263,22 @@ func TestSearchFindsUsableRoutesByCommunityAndPath(t *testing.T) {
 		_, err := h.operator.Stream(t.Context(), http.MethodGet, h.config.APIListen+api.PathRouteSearch+"?"+query, nil)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestStationGetsBothNextHopsAndNonTransitiveCommunitiesBeforePolicy(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	s := startStation(h)
+	upstream, _, _ := h.startFabric()
+	attributes := bgp.Attributes{
+		ASPath: encodeASPath(upstreamASN), LinkLocalNextHop: netip.MustParseAddr("fe80::9"), KeepsNonTransitive: true,
+		Transitive: encodeAttribute(attributeExtended, []byte{0x40, 4, 0, 1, 0, 0, 0, 2}),
+	}
+	prefix := bgp.PrefixFrom(netip.MustParsePrefix("2001:db8:1::/48"))
+	nextHop := netip.MustParseAddr("2001:db8::9")
+	message, _ := bgp.AppendAnnouncements(nil, bgp.Encoding{FourByteASN: true}, &attributes, nextHop, []bgp.Prefix{prefix})
+	upstream.send(message)
+	waitForValue(t, "the route before policy", fmt.Sprintf("[%d] [0x4004000100000002] 2001:db8::9 fe80::9", upstreamASN), func() string {
+		routes, _ := s.getRoutes()
+		return routes[0][prefix]
+	})
 }

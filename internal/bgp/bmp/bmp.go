@@ -4,6 +4,7 @@ package bmp
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"net/netip"
 	"time"
 
@@ -37,7 +38,9 @@ func appendMessage(dst []byte, messageType byte, appendBody func([]byte) []byte)
 	return dst
 }
 
+// appendInformation truncates a value that exceeds the 16-bit length.
 func appendInformation(dst []byte, informationType uint16, value string) []byte {
+	value = value[:min(len(value), math.MaxUint16)]
 	return append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(dst, informationType), uint16(len(value))), value...)
 }
 

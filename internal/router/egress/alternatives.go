@@ -21,7 +21,14 @@ type batchAlternatives struct {
 	refused []rib.Index
 	// alternatives has one element for each of the last elements of batch.routes.
 	alternatives []rib.Route
-	evaluated    policy.Attributes
+	evaluated    evaluatedRoute
+}
+
+// evaluatedRoute is the scratch memory of selectAlternative.
+type evaluatedRoute struct {
+	attributes policy.Attributes
+	outgoing   policy.Outgoing
+	sizeProbe  sizeProbe
 }
 
 func (p *Pipeline) updateHasClients(tx *rib.Tx) {
@@ -37,7 +44,7 @@ func (s *Sender) getAlternativeWord(wordIndex int) uint64 {
 	return s.alternatives.GetWord(wordIndex) | ^s.queue.advertised.GetWord(wordIndex)
 }
 
-// refuseRoute follows the export policy's refusal of the selected route to a prefix.
+// refuseRoute handles a selected route that the export policy refuses, or that does not fit in a message.
 func (b *batch) refuseRoute(tx *rib.ReadTx, index rib.Index, prefix bgp.Prefix) {
 	if b.sender.isClient && tx.MayHaveAlternative(index) {
 		b.refused = append(b.refused, index)
@@ -52,7 +59,7 @@ func (b *batch) copyAlternatives(tx *rib.ReadTx) {
 	b.runs = b.runs[:0]
 	for _, index := range b.refused {
 		prefix := tx.GetPrefix(index)
-		alternative := s.selectAlternative(tx, index, &b.evaluated)
+		alternative := s.selectAlternative(tx, b.export, index, &b.evaluated)
 		if !alternative.State.IsUsable() {
 			b.addWithdrawal(index, prefix)
 			continue
@@ -82,9 +89,9 @@ func (b *batch) appendSignatures(tx *rib.ReadTx, position uint16) []p256.Signatu
 	return tx.AppendBestSignatures(b.signatures, b.routes[position].index)
 }
 
-// selectAlternative returns the best of the routes to a prefix that the export policy accepts. It overwrites attributes.
-func (s *Sender) selectAlternative(tx *rib.ReadTx, index rib.Index, attributes *policy.Attributes) rib.Route {
-	export, prefix := s.GetExport(), tx.GetPrefix(index)
+// selectAlternative returns the best of the routes to a prefix that the export policy accepts and whose unsigned form fits in a message.
+func (s *Sender) selectAlternative(tx *rib.ReadTx, export *policy.Export, index rib.Index, evaluated *evaluatedRoute) rib.Route {
+	prefix, attributes := tx.GetPrefix(index), &evaluated.attributes
 	return tx.GetBestMatching(index, func(route rib.Route) bool {
 		if route.Source == s.source || !route.State.IsUsable() {
 			return false
@@ -95,16 +102,21 @@ func (s *Sender) selectAlternative(tx *rib.ReadTx, index rib.Index, attributes *
 		if export.UsesOriginState() {
 			originState = s.pipeline.origins.Validate(prefix.Netip(), attributes.GetOriginASN(s.pipeline.options.ASN))
 		}
-		return export.Decide(export.Match(attributes), prefix, originState).Reason == policy.ReasonAccepted
+		decision := export.Decide(export.Match(attributes), prefix, originState)
+		if decision.Reason != policy.ReasonAccepted {
+			return false
+		}
+		export.Apply(decision, attributes, prefix.Family, &evaluated.outgoing)
+		return int(prefix.Bits) <= evaluated.sizeProbe.measureUnsigned(s, attributes, &evaluated.outgoing, prefix.Family)
 	})
 }
 
-// FindAdvertisedRoute returns the route that the peer has or is about to get, if it has been sent one. It overwrites attributes.
-func (s *Sender) FindAdvertisedRoute(tx *rib.ReadTx, index rib.Index, attributes *policy.Attributes) rib.Route {
+// FindAdvertisedRoute returns the route that the peer has or is about to get, if it has been sent one.
+func (s *Sender) FindAdvertisedRoute(tx *rib.ReadTx, index rib.Index) rib.Route {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.alternatives.Contains(index) {
-		return s.selectAlternative(tx, index, attributes)
+		return s.selectAlternative(tx, s.GetExport(), index, &evaluatedRoute{})
 	}
 	return tx.GetBest(index)
 }

@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -26,6 +27,8 @@ type group struct {
 	// isSigned means that the routes are sent in format. Over eBGP, Hops then starts with the router's.
 	isSigned bool
 	format   routeFormat
+	// maxPrefixBits is the longest prefix length with which a route fits in a message, signed or unsigned. It may be negative.
+	maxPrefixBits int
 	// template holds the attributes of packed routes.
 	template []byte
 	// canBeSigned means that the route is path-valid and that the peer takes signed routes.
@@ -112,6 +115,7 @@ type batch struct {
 	signedRoutes []signedRoute
 	signatures   []p256.Signature
 	hints        []p256.Hint
+	sizeProbe    sizeProbe
 	batchAlternatives
 	packedRoutes
 	encoder
@@ -304,21 +308,23 @@ func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
 			originState = s.pipeline.origins.Validate(route.prefix.Netip(), originASN)
 		}
 		decision := b.export.Decide(match, route.prefix, originState)
-		if decision.Reason != policy.ReasonAccepted {
-			if usesOriginState && routes.format == formatOrigin {
-				s.releaseOriginMember(route.index)
+		if decision.Reason == policy.ReasonAccepted {
+			position := firstGroup
+			for position < len(b.groups) && b.groups[position].decision != decision {
+				position++
 			}
-			b.refuseRoute(tx, route.index, route.prefix)
-			continue
+			if position == len(b.groups) {
+				b.addGroup(tx, routes, decision, position == firstGroup)
+			}
+			if int(route.prefix.Bits) <= b.groups[position].maxPrefixBits {
+				b.addAnnouncement(tx, current, position)
+				continue
+			}
 		}
-		position := firstGroup
-		for position < len(b.groups) && b.groups[position].decision != decision {
-			position++
+		if usesOriginState && routes.format == formatOrigin {
+			s.releaseOriginMember(route.index)
 		}
-		if position == len(b.groups) {
-			b.addGroup(tx, routes, decision, position == firstGroup)
-		}
-		b.addAnnouncement(tx, current, position)
+		b.refuseRoute(tx, route.index, route.prefix)
 	}
 	for position := firstGroup; position < len(b.groups); position++ {
 		if b.groups[position].isSigned && routes.format == formatOrigin {
@@ -340,7 +346,8 @@ func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, 
 	added.routeCount = 0
 	b.export.Apply(decision, &added.Attributes, routes.family, &added.outgoing)
 	added.canBeSigned = s.canBeSigned(routes.runKey)
-	added.isSigned = added.canBeSigned && b.hasSignedForm(added) && !s.isStripped(tx, routes.path)
+	added.isSigned = added.canBeSigned && !added.outgoing.IsOversized && b.hasSignedForm(added) && !s.isStripped(tx, routes.path)
+	added.maxPrefixBits = b.sizeProbe.measureUnsigned(s, &added.Attributes, &added.outgoing, routes.family)
 	if added.isSigned && routes.format != formatBGPsec {
 		outgoing := &added.outgoing
 		added.template, added.isSigned = packed.AppendTemplate(added.template[:0], s.session.Encoding, &outgoing.Attributes,
@@ -349,6 +356,11 @@ func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, 
 	if added.isSigned && s.isSigning() {
 		added.Hops = slices.Insert(added.Hops, 0, bgpsec.Hop{ASN: s.pipeline.options.ASN, PCount: added.outgoing.PCount, SKI: b.key.SKI})
 		added.outgoing.PCount = 0
+	}
+	if added.isSigned && routes.format != formatBGPsec {
+		added.maxPrefixBits = math.MaxUint8
+	} else if added.isSigned && added.maxPrefixBits < math.MaxUint8 {
+		added.maxPrefixBits = max(added.maxPrefixBits, b.sizeProbe.measureSigned(s, len(added.Hops), &added.outgoing, routes.family))
 	}
 	holdsDrains := s.sendsPathKeys && s.session.Encoding.PathKeys // Abbreviated keys do not.
 	for index := 0; (added.isSigned || holdsDrains) && index < len(added.Hops); index++ {

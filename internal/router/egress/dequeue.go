@@ -31,8 +31,6 @@ type pendingWrite struct {
 	words      []setWord
 	routeCount int
 	messages   []byte
-	// oversized holds the prefixes that were dequeued as announcements, and encoded as withdrawals.
-	oversized []rib.Index
 	// waiters each get a value, for which they have capacity, once the messages are written.
 	waiters []chan<- struct{}
 }
@@ -177,10 +175,6 @@ func (b *batch) postponeWord(tx *rib.ReadTx, selected lane, word setWord) (postp
 }
 
 func (s *Sender) finishWrite(write *pendingWrite) {
-	for _, index := range write.oversized {
-		s.queue.advertised.Remove(index)
-		s.setSentForm(index, false, false)
-	}
 	s.queue.finishWrite(write.words)
 	for _, waiter := range write.waiters {
 		waiter <- struct{}{}

@@ -4,19 +4,17 @@ import (
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/bgp/packed"
+	"pathseal.example/pathseal/internal/router/policy"
 )
 
 // encoder holds the buffers in which a batch builds its messages.
 type encoder struct {
-	signingQueue signingQueue
-	prefixes     []bgp.Prefix
-	// oversized holds the prefixes that encodeUnsigned has withdrawn. It is nil in most batches.
-	oversized     map[bgp.Prefix]bool
+	signingQueue  signingQueue
+	prefixes      []bgp.Prefix
 	path          []byte
-	prependedPath []byte
-	neighborPath  []byte
 	pathKeys      []byte
 	packedEncoder packed.Encoder
+	pathBuilder   pathBuilder
 }
 
 // encode signs and encodes the batch, and frees it.
@@ -49,12 +47,6 @@ func (b *batch) encodeMessages() *pendingWrite {
 		b.encodePacked()
 	}
 	b.appendReused()
-	for position := 0; b.oversized != nil && position < len(b.routes); position++ {
-		if route := &b.routes[position]; b.oversized[route.prefix] {
-			b.write.oversized = append(b.write.oversized, route.index)
-		}
-	}
-	b.oversized = nil
 	return b.write
 }
 
@@ -74,30 +66,33 @@ func (b *batch) appendUpdates(group *group, asPath, bgpsecPath []byte, prefixes 
 	return fits
 }
 
-// encodeUnsigned reconstructs the AS_PATH of a signed route (RFC 8205 section 4.4).
-// It withdraws a route that is too large for a message (RFC 4271 section 9.2).
+// pathBuilder holds the buffers for the AS_PATH of an unsigned UPDATE.
+type pathBuilder struct{ reconstructed, neighborPrepended, ownPrepended []byte }
+
+// buildASPath reconstructs the AS_PATH of a signed route (RFC 8205 section 4.4), and prepends to it.
+// The next call overwrites the result.
+func (p *pathBuilder) buildASPath(route *policy.Attributes, outgoing *policy.Outgoing, ownASN uint32) []byte {
+	path := route.ASPath
+	if len(route.Hops) > 0 {
+		p.reconstructed = bgpsec.AppendASPath(p.reconstructed[:0], route.Hops)
+		path = p.reconstructed
+	}
+	if count := outgoing.NeighborPrependCount; count > 0 {
+		p.neighborPrepended = bgp.AppendPrepended(p.neighborPrepended[:0], path, route.NeighborASN, int(count))
+		path = p.neighborPrepended
+	}
+	if outgoing.PCount > 0 {
+		p.ownPrepended = bgp.AppendPrepended(p.ownPrepended[:0], path, ownASN, int(outgoing.PCount))
+		path = p.ownPrepended
+	}
+	return path
+}
+
+// encodeUnsigned withdraws routes that it cannot encode. Those of the table have passed group.maxPrefixBits.
 func (b *batch) encodeUnsigned(group *group, prefixes []bgp.Prefix) {
-	path := group.ASPath
-	if len(group.Hops) > 0 {
-		b.path = bgpsec.AppendASPath(b.path[:0], group.Hops)
-		path = b.path
-	}
-	if count := group.outgoing.NeighborPrependCount; count > 0 {
-		b.neighborPath = bgp.AppendPrepended(b.neighborPath[:0], path, group.NeighborASN, int(count))
-		path = b.neighborPath
-	}
-	if pCount := group.outgoing.PCount; pCount > 0 {
-		b.prependedPath = bgp.AppendPrepended(b.prependedPath[:0], path, b.sender.pipeline.options.ASN, int(pCount))
-		path = b.prependedPath
-	}
+	path := b.pathBuilder.buildASPath(&group.Attributes, &group.outgoing, b.sender.pipeline.options.ASN)
 	if !b.appendUpdates(group, path, nil, prefixes) {
 		b.write.messages = bgp.AppendWithdrawals(b.write.messages, prefixes)
-		if b.oversized == nil {
-			b.oversized = map[bgp.Prefix]bool{}
-		}
-		for _, prefix := range prefixes {
-			b.oversized[prefix] = true
-		}
 	}
 }
 

@@ -179,6 +179,6 @@ func (c *exportComparison) haveEqualResults() bool {
 		c.encoded[side] = bgp.AppendAttributes(c.encoded[side][:0], encoding, &result.Attributes, result.NextHop)
 	}
 	left, right := &c.outgoing[0], &c.outgoing[1]
-	return slices.Equal(c.encoded[0], c.encoded[1]) && left.PCount == right.PCount &&
+	return slices.Equal(c.encoded[0], c.encoded[1]) && left.PCount == right.PCount && left.IsOversized == right.IsOversized &&
 		left.NextHop == right.NextHop && left.LinkLocalNextHop == right.LinkLocalNextHop
 }

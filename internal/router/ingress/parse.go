@@ -62,6 +62,7 @@ func (b *batch) copyAttributes(path *policy.Attributes, family bgp.Family) {
 		OnlyToCustomer: attributes.OnlyToCustomer, OriginatorID: attributes.OriginatorID,
 		NextHop: b.importPolicy.SelectNextHop(family, b.update.NextHop[family], attributes.LinkLocalNextHop),
 	}
+	path.SetOtherNextHop(b.update.NextHop[family], attributes.LinkLocalNextHop)
 	if attributes.IsOnlyToCustomerPartial {
 		path.Flags |= policy.FlagPartialOnlyToCustomer
 	}

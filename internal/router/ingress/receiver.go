@@ -94,7 +94,7 @@ func (r *Receiver) SetImport(importPolicy *policy.Import, maxPrefixCount uint32)
 	r.revalidateMatching(transition.CausePolicy, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
 		if route.Source == r.source && isNextHopChanged != nil {
 			tx.LoadReceived(route.Path, &received)
-			return isNextHopChanged(received.NextHop)
+			return isNextHopChanged(&received.Header)
 		}
 		return route.Source == r.source && isChanged(tx.GetPrefix(index))
 	})

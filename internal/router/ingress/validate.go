@@ -70,10 +70,8 @@ func (b *batch) applyDecision(path int32, decision policy.Decision) int32 {
 	accepted.received = path
 	accepted.decision = decision
 	accepted.previous = *lastAccepted
-	if decision.Reason == policy.ReasonAccepted {
-		b.importPolicy.Apply(decision, received, &accepted.Attributes)
-	}
-	if !rib.IsStorable(received, accepted.getAttributes()) {
+	isOversized := decision.Reason == policy.ReasonAccepted && b.importPolicy.Apply(decision, received, &accepted.Attributes)
+	if isOversized || !rib.IsStorable(received, accepted.getAttributes()) {
 		b.acceptedPaths = b.acceptedPaths[:len(b.acceptedPaths)-1]
 		return -1
 	}

@@ -82,10 +82,35 @@ type Header struct {
 	// OriginatorID is the attribute of RFC 4456, or zero. An import sets it on every iBGP route.
 	OriginatorID uint32
 	NextHop      NextHop
+	// OtherNextHop is the address that NextHop is not, if the route has a global and a link-local one (RFC 2545). Otherwise it is zero.
+	OtherNextHop [16]byte
 	// PathLength is the AS path length. On a local route it is the prepend count.
 	PathLength uint16
 	Flags      Flags
 	Origin     uint8
+}
+
+// SetOtherNextHop follows the selection of NextHop from the two addresses of an IPv6 next hop. linkLocal may be invalid.
+func (h *Header) SetOtherNextHop(address, linkLocal netip.Addr) {
+	switch {
+	case h.NextHop.Family != bgp.IPv6 || !linkLocal.IsValid() || address == linkLocal:
+	case h.NextHop.Address == linkLocal.As16():
+		h.OtherNextHop = address.As16()
+	default:
+		h.OtherNextHop = linkLocal.As16()
+	}
+}
+
+// GetNextHops returns the arguments of SetOtherNextHop. linkLocal is invalid if the next hop is a single address.
+func (h *Header) GetNextHops() (address, linkLocal netip.Addr) {
+	address, linkLocal = h.NextHop.GetAddress(), netip.AddrFrom16(h.OtherNextHop)
+	switch {
+	case h.OtherNextHop == [16]byte{}:
+		return address, netip.Addr{}
+	case linkLocal.Is4In6() || !linkLocal.IsLinkLocalUnicast():
+		return linkLocal, address
+	}
+	return address, linkLocal
 }
 
 // Attributes is everything about a route but its prefix and signatures.
@@ -149,10 +174,10 @@ func (a *Attributes) GetOriginASN(ownASN uint32) uint32 {
 	return asn
 }
 
-// ContainsASN reports whether asn is on the path.
+// ContainsASN reports whether asn is on the AS path, reconstructed for a signed route (RFC 8205 section 5).
 func (a *Attributes) ContainsASN(asn uint32) bool {
 	for index := range a.Hops {
-		if a.Hops[index].ASN == asn {
+		if a.Hops[index].ASN == asn && a.Hops[index].PCount > 0 {
 			return true
 		}
 	}

@@ -64,13 +64,15 @@ func (c Community) isIn(transitive []byte) bool {
 	return false
 }
 
-// addTo returns transitive itself if it has the community, and otherwise an edited copy.
-func (c Community) addTo(transitive []byte) []byte {
-	if c == "" || c.isIn(transitive) {
-		return transitive
+// addTo replaces *transitive with an edited copy, unless it has the community. If the attribute has no space for the community,
+// it sets *isOversized, and the route must not be used.
+func (c Community) addTo(transitive *[]byte, isOversized *bool) {
+	if c == "" || c.isIn(*transitive) {
+		return
 	}
-	values := append(make([]byte, 0, 256), bgp.GetCommunityValues(transitive, len(c))...)
-	return bgp.ReplaceCommunityValues(transitive, len(c), append(values, c...))
+	values := append(make([]byte, 0, 256), bgp.GetCommunityValues(*transitive, len(c))...)
+	edited, fits := bgp.ReplaceCommunityValues(*transitive, len(c), append(values, c...))
+	*transitive, *isOversized = edited, *isOversized || !fits
 }
 
 func (c Community) removeFrom(transitive []byte) []byte {
@@ -95,7 +97,8 @@ func removeCommunities(transitive []byte, size int, matches func(value []byte) b
 	if len(kept) == len(values) {
 		return transitive
 	}
-	return bgp.ReplaceCommunityValues(transitive, size, kept)
+	transitive, _ = bgp.ReplaceCommunityValues(transitive, size, kept) // The attribute shrinks.
+	return transitive
 }
 
 // isOriginStateCommunity recognizes the extended community that an eBGP peer must not set (RFC 8097 section 2).

@@ -28,6 +28,8 @@ type Outgoing struct {
 	PCount uint8
 	// NeighborPrependCount is the number of further copies of the path's first ASN, if the route is sent unsigned.
 	NeighborPrependCount uint8
+	// IsOversized means that an attribute has no space for a community that the policy adds, so that the route must not be sent.
+	IsOversized bool
 }
 
 // Equal reports whether other gives the same result for every route.
@@ -113,7 +115,7 @@ func (e *Export) Decide(match Match, prefix bgp.Prefix, originState roa.State) D
 // route unless communities are edited; the memory of out.ClusterList is reused.
 func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, out *Outgoing) {
 	header, transitive := route.Header, route.Transitive
-	prependCount, neighborPrependCount := 0, uint8(0)
+	prependCount, neighborPrependCount, isOversized := 0, uint8(0), false
 	isTransparent := e.isTransparent(&header)
 	if isTransparent {
 		transitive, neighborPrependCount = e.applyControlCommunities(transitive)
@@ -125,12 +127,12 @@ func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, 
 	}
 	nextHop := e.nextHops[family]
 	if isTransparent && route.Flags&FlagBlackhole == 0 {
-		nextHop = route.NextHop.GetAddress()
+		nextHop = route.getTransparentNextHop()
 	} else if e.isReflected(route) {
 		nextHop = e.getUnchangedNextHop(route, family)
 	}
 	for rule := range e.settings.Chain.selectRules(decision.rules) {
-		rule.apply(&header, &transitive)
+		rule.apply(&header, &transitive, &isOversized)
 		prependCount += int(rule.prependCount)
 		switch address := rule.nextHop.address; {
 		case rule.nextHop.keyword == nextHopSelf:
@@ -142,19 +144,21 @@ func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, 
 		}
 	}
 	if decision.addsNoExport {
-		transitive = communityNoExport.addTo(transitive)
+		communityNoExport.addTo(&transitive, &isOversized)
 	}
 	if e.session.IsDraining {
-		transitive = communityGracefulShutdown.addTo(transitive)
+		communityGracefulShutdown.addTo(&transitive, &isOversized)
 		header.LocalPref = 0
 	}
-	*out = Outgoing{NextHop: nextHop, Attributes: bgp.Attributes{
+	*out = Outgoing{NextHop: nextHop, IsOversized: isOversized, Attributes: bgp.Attributes{
 		Origin: header.Origin, HasMED: header.Flags&FlagMED != 0, MED: header.MED, Transitive: transitive,
-		OnlyToCustomer: header.OnlyToCustomer, ClusterList: out.ClusterList[:0],
+		OnlyToCustomer: header.OnlyToCustomer, ClusterList: out.ClusterList[:0], KeepsNonTransitive: isTransparent,
 		IsOnlyToCustomerPartial: header.OnlyToCustomer != 0 && header.Flags&FlagPartialOnlyToCustomer != 0,
 	}}
 	if family == bgp.IPv6 && nextHop == e.session.DefaultNextHops[family] && !nextHop.Is4In6() {
 		out.LinkLocalNextHop = e.session.LinkLocalAddress
+	} else if family == bgp.IPv6 && isTransparent && route.OtherNextHop != [16]byte{} {
+		out.LinkLocalNextHop = e.getTransparentLinkLocal(&route.Header, nextHop)
 	}
 	if e.Role == RoleInternal {
 		e.addInternalAttributes(route, header.LocalPref, out)
@@ -188,7 +192,7 @@ func (e *Export) addInternalAttributes(route *Attributes, localPref uint32, out 
 	isPathseal := e.session.Implementation == ImplementationPathseal
 	hasEmptyPath := len(route.ASPath)+len(route.Hops) == 0
 	if isPathseal && hasEmptyPath && getPathState(route) == pathStateUnsigned {
-		out.Transitive = communityUnsignedOrigin.addTo(out.Transitive)
+		communityUnsignedOrigin.addTo(&out.Transitive, &out.IsOversized)
 	}
 	if (isPathseal || hasEmptyPath) && route.Flags&FlagCustomersOnly != 0 && out.OnlyToCustomer == 0 {
 		out.OnlyToCustomer = e.LocalASN

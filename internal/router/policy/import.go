@@ -59,7 +59,7 @@ func (i *Import) SelectNextHop(family bgp.Family, address, linkLocal netip.Addr)
 func (i *Import) Match(received *Attributes) Match {
 	match := Match{Reason: i.checkPath(received)}
 	if match.Reason == ReasonAccepted && i.Role != RoleImported {
-		match.Reason = i.checkNextHop(received.NextHop)
+		match.Reason = i.checkNextHops(&received.Header)
 	}
 	if match.Reason == ReasonAccepted {
 		match.rules = i.settings.Chain.matchRules(received)
@@ -101,6 +101,15 @@ func (i *Import) hasClusterLoop(received *Attributes) bool {
 		}
 	}
 	return false
+}
+
+// checkNextHops also checks the address that a route server passes on, if that is not the one that it uses.
+func (i *Import) checkNextHops(received *Header) Reason {
+	reason := i.checkNextHop(received.NextHop)
+	if reason == ReasonAccepted && i.IsRouteServerClient && received.OtherNextHop != [16]byte{} {
+		return i.checkNextHop(NextHop{Address: received.getTransparentNextHop().As16()})
+	}
+	return reason
 }
 
 // checkNextHop applies the checks of RFC 4271 section 6.3 that need no routing table.
@@ -153,7 +162,8 @@ func (i *Import) Decide(match Match, prefix bgp.Prefix, originState roa.State) D
 
 // Apply sets accepted to the attributes after policy. Its slices alias those of received, except
 // that edited communities are in a new Transitive; it never writes to either's slices.
-func (i *Import) Apply(decision Decision, received, accepted *Attributes) {
+// isOversized means that an attribute has no space for a community that the policy adds, so that accepted must not be used.
+func (i *Import) Apply(decision Decision, received, accepted *Attributes) (isOversized bool) {
 	*accepted = *received
 	if accepted.NextHop.Interface != 0 { // The session may have moved to another interface since the route arrived.
 		accepted.NextHop.Interface = cmp.Or(i.session.Interface, accepted.NextHop.Interface)
@@ -176,29 +186,31 @@ func (i *Import) Apply(decision Decision, received, accepted *Attributes) {
 	}
 	if decision.isBlackhole && i.IsRouteServerClient { // The other clients discard the traffic.
 		decision.isBlackhole = false
-		accepted.Transitive = communityNoExport.addTo(accepted.Transitive)
+		communityNoExport.addTo(&accepted.Transitive, &isOversized)
 	}
 	for rule := range i.settings.Chain.selectRules(decision.rules) {
-		rule.apply(&accepted.Header, &accepted.Transitive)
+		rule.apply(&accepted.Header, &accepted.Transitive, &isOversized)
 		if address := rule.nextHop.address; address.IsValid() && address.Is4() == (accepted.NextHop.Family == bgp.IPv4) {
 			accepted.NextHop = NextHop{Address: address.As16(), Family: accepted.NextHop.Family}
+			accepted.OtherNextHop = [16]byte{}
 		}
 		decision.isBlackhole = decision.isBlackhole || rule.nextHop.keyword == nextHopDiscard
 	}
 	if i.Role == RoleCustomer { // It follows the rules, which may remove the communities of the local AS.
-		accepted.Transitive = i.CustomerCommunity.addTo(accepted.Transitive)
+		i.CustomerCommunity.addTo(&accepted.Transitive, &isOversized)
 	}
 	if decision.isBlackhole {
-		accepted.NextHop = NextHop{}
+		accepted.NextHop, accepted.OtherNextHop = NextHop{}, [16]byte{}
 		accepted.Flags |= FlagBlackhole
-		accepted.Transitive = communityNoExport.addTo(accepted.Transitive)
+		communityNoExport.addTo(&accepted.Transitive, &isOversized)
 	}
 	if i.session.IsDraining {
-		accepted.Transitive = communityGracefulShutdown.addTo(accepted.Transitive)
+		communityGracefulShutdown.addTo(&accepted.Transitive, &isOversized)
 	}
 	if len(accepted.Transitive) > 0 {
 		applyWellKnownCommunities(accepted)
 	}
+	return isOversized
 }
 
 func (i *Import) classifyExternal(route *Attributes) {

@@ -52,13 +52,13 @@ func (i *Import) NewChangeMatcher(next *Import) func(bgp.Prefix) bool {
 
 // NewNextHopMatcher returns a test for the received next hops for which next gives another result than i,
 // or nil if the two differ in more than the router's own addresses.
-func (i *Import) NewNextHopMatcher(next *Import) func(NextHop) bool {
+func (i *Import) NewNextHopMatcher(next *Import) func(*Header) bool {
 	adjusted := *i
 	adjusted.session.OwnAddresses = next.session.OwnAddresses
 	if !adjusted.Equal(next) {
 		return nil
 	}
-	return func(nextHop NextHop) bool { return i.checkNextHop(nextHop) != next.checkNextHop(nextHop) }
+	return func(received *Header) bool { return i.checkNextHops(received) != next.checkNextHops(received) }
 }
 
 func (i *Import) isEqualExceptFilters(other *Import) bool {

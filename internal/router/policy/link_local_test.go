@@ -38,3 +38,26 @@ func TestLinkLocalNextHopOfAnotherLinkDoesNotReplaceTheGlobalOne(t *testing.T) {
 		require.Equal(t, test.expected, netip.AddrFrom16(nextHop.Address).String(), "%+v", test)
 	}
 }
+
+func TestRouteServerPassesOnTheGlobalNextHopOfALinkLocalSession(t *testing.T) {
+	global, linkLocal := netip.MustParseAddr("2001:db8::2"), netip.MustParseAddr("fe80::2")
+	client := Neighbor{Role: RolePeer, IsRouteServerClient: true}
+	importer := Import{Neighbor: client, session: Session{Interface: 7, RemoteAddress: linkLocal}}
+	var received, accepted Attributes
+	received.NextHop = importer.SelectNextHop(bgp.IPv6, global, linkLocal)
+	received.SetOtherNextHop(global, linkLocal)
+	importer.Apply(Decision{}, &received, &accepted)
+	require.Equal(t, linkLocal, accepted.NextHop.GetAddress())
+	for session, expectedLinkLocal := range map[*Session]netip.Addr{
+		{Interface: 7, RemoteAddress: netip.MustParseAddr("2001:db8::3")}: {},
+		{Interface: 8, RemoteAddress: netip.MustParseAddr("fe80::3")}:     {},
+		{Interface: 7, RemoteAddress: netip.MustParseAddr("fe80::3")}:     linkLocal,
+	} {
+		exporter, out := Export{Neighbor: client, session: *session}, Outgoing{}
+		require.Equal(t, ReasonAccepted, exporter.Match(&accepted).Reason)
+		exporter.Apply(Decision{}, &accepted, bgp.IPv6, &out)
+		require.Equal(t, []netip.Addr{global, expectedLinkLocal}, []netip.Addr{out.NextHop, out.LinkLocalNextHop})
+	}
+	importer.settings.ClientAddresses = ClientAddresses{global: {64999}}
+	require.Equal(t, ReasonForeignNextHop, importer.checkNextHops(&received.Header))
+}

@@ -60,7 +60,7 @@ func newTestRoute(path []uint32, communities ...string) *Attributes {
 	}
 	for _, text := range communities {
 		community, _ := ParseCommunity(text)
-		route.Transitive = community.addTo(route.Transitive)
+		community.addTo(&route.Transitive, new(bool))
 	}
 	return route
 }
@@ -246,4 +246,16 @@ func TestBlackholeNeedsTheSettingAndAnAuthorisedPrefix(t *testing.T) {
 	assert.Equal(t, FlagBlackhole|FlagNoExport, session.acceptRoute(t, route).Flags)
 	session.prefix = "198.51.100.9/32"
 	assert.Equal(t, ReasonPrefixFilter, session.getReason(route))
+}
+
+func TestHopWithPCountZeroIsNoLoop(t *testing.T) {
+	for pCount, expected := range []Reason{ReasonAccepted, ReasonASPathLoop} {
+		source, target := newTestSession(RoleCustomer), newTargetSession(RoleCustomer)
+		route := newTestRoute(nil)
+		route.Hops = []bgpsec.Hop{{ASN: source.ASN, PCount: 1}, {ASN: localASN, PCount: uint8(pCount)}, {ASN: target.ASN, PCount: uint8(pCount)}}
+		accepted, reason := source.importRoute(route)
+		require.Equal(t, expected, reason)
+		_, exporter := target.Bind(target.Session)
+		require.Equal(t, expected, exporter.Match(accepted).Reason)
+	}
 }

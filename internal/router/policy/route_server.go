@@ -107,7 +107,24 @@ func (e *Export) readControlCommunities(transitive []byte) (control clientContro
 func (e *Export) permitsTransparent(route *Attributes) bool {
 	control := e.readControlCommunities(route.Transitive)
 	return control&controlRefusesClient == 0 && control&(controlRefusesAll|controlAnnouncesToClient) != controlRefusesAll &&
-		(route.NextHop.Interface == e.session.Interface || !route.NextHop.GetAddress().IsLinkLocalUnicast())
+		(route.NextHop.Interface == e.session.Interface || !route.getTransparentNextHop().IsLinkLocalUnicast())
+}
+
+// getTransparentNextHop returns the next hop that other clients get: the global one, even if the router uses the link-local one.
+func (h *Header) getTransparentNextHop() netip.Addr {
+	if address, _ := h.GetNextHops(); address.IsGlobalUnicast() && !address.Is4In6() {
+		return address
+	}
+	return h.NextHop.GetAddress()
+}
+
+// getTransparentLinkLocal returns the link-local address that accompanies the global next hop of another client's route, if any.
+// Two clients with link-local sessions on one link may share no global prefix.
+func (e *Export) getTransparentLinkLocal(route *Header, nextHop netip.Addr) netip.Addr {
+	if route.OtherNextHop == nextHop.As16() && route.NextHop.Interface == e.session.Interface && e.session.RemoteAddress.IsLinkLocalUnicast() {
+		return route.NextHop.GetAddress()
+	}
+	return netip.Addr{}
 }
 
 // applyControlCommunities returns the transitive attributes without the control communities, and the prepends that those ask for.

@@ -198,7 +198,7 @@ func (r *rule) containsAnyASN(asns []uint32) bool {
 }
 
 // apply makes the changes that are the same in both directions. It does not write to the memory of *transitive.
-func (r *rule) apply(header *Header, transitive *[]byte) {
+func (r *rule) apply(header *Header, transitive *[]byte, isOversized *bool) {
 	if r.localPref != nil {
 		header.LocalPref = *r.localPref
 	}
@@ -210,6 +210,6 @@ func (r *rule) apply(header *Header, transitive *[]byte) {
 		*transitive = removeCommunities(*transitive, pattern.getSize(), pattern.matchesValue)
 	}
 	for _, community := range r.addedCommunities {
-		*transitive = community.addTo(*transitive)
+		community.addTo(transitive, isOversized)
 	}
 }

@@ -217,12 +217,12 @@ func (c *connection) encodeRoutes(tx *rib.ReadTx, source *rib.Source, announced 
 func (c *connection) encodeAnnouncements(tx *rib.ReadTx, path rib.PathID, source *rib.Source, isPostPolicy bool) {
 	stored := &c.received
 	tx.LoadReceived(path, stored)
-	nextHop := stored.NextHop.GetAddress()
+	nextHop, linkLocal := stored.GetNextHops()
 	if isPostPolicy {
 		stored = &c.stored
 		tx.LoadAccepted(path, stored)
 		if stored.Flags&policy.FlagBlackhole == 0 {
-			nextHop = stored.NextHop.GetAddress()
+			nextHop, linkLocal = stored.GetNextHops()
 		}
 	}
 	attributes := bgp.Attributes{
@@ -230,6 +230,7 @@ func (c *connection) encodeAnnouncements(tx *rib.ReadTx, path rib.PathID, source
 		HasLocalPref: isPostPolicy || stored.Flags&policy.FlagLocalPref != 0, LocalPref: stored.LocalPref,
 		OnlyToCustomer: stored.OnlyToCustomer, OriginatorID: c.received.OriginatorID, ClusterList: stored.ClusterList,
 		ASPath: bgpsec.AppendASPath(stored.ASPath, stored.Hops), Transitive: stored.Transitive,
+		KeepsNonTransitive: true, LinkLocalNextHop: linkLocal,
 	}
 	encoding := bgp.Encoding{FourByteASN: true, Internal: isPostPolicy || source.IsInternal()}
 	var isEncoded bool

@@ -91,8 +91,8 @@ func (e *exchange) announceRoute(random *rand.Rand, client, transitCount int, pr
 	}
 	route := exchangeRoute{client: client, refusedClient: noClient, onlyClient: noClient, attributes: bgp.Attributes{
 		ASPath: bgp.AppendPrepended(nil, path, uint32(firstClientASN+client), 1), HasMED: true, MED: random.Uint32N(4),
-		Transitive: bgp.ReplaceCommunityValues(nil, 4, communities),
 	}}
+	route.attributes.Transitive, _ = bgp.ReplaceCommunityValues(nil, 4, communities) // They are few.
 	switch other := random.IntN(len(e.addresses)); {
 	case random.IntN(selectionStride) == 0:
 		route.onlyClient = other
@@ -103,7 +103,7 @@ func (e *exchange) announceRoute(random *rand.Rand, client, transitCount int, pr
 		addCommunity(0, firstClientASN+other)
 	}
 	sent := route.attributes
-	sent.Transitive = bgp.ReplaceCommunityValues(nil, 4, communities)
+	sent.Transitive, _ = bgp.ReplaceCommunityValues(nil, 4, communities)
 	e.updates[client], _ = bgp.AppendAnnouncements(e.updates[client], encoding, &sent, e.addresses[client], prefixes) // They are small.
 	e.routeCount += len(prefixes)
 	return route

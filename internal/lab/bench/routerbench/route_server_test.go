@@ -33,5 +33,5 @@ func TestExchangeClientCountsAChangedRouteAsWrong(t *testing.T) {
 	require.Zero(t, countWrong(func(*bgp.Attributes) {}))
 	require.Positive(t, countWrong(func(a *bgp.Attributes) { a.MED++ }))
 	require.Positive(t, countWrong(func(a *bgp.Attributes) { a.ASPath = bgp.AppendPrepended(nil, a.ASPath, routerASN, 1) }))
-	require.Positive(t, countWrong(func(a *bgp.Attributes) { a.Transitive = bgp.ReplaceCommunityValues(nil, 4, []byte{0, 0, 0, 1}) }))
+	require.Positive(t, countWrong(func(a *bgp.Attributes) { a.Transitive, _ = bgp.ReplaceCommunityValues(nil, 4, []byte{0, 0, 0, 1}) }))
 }
