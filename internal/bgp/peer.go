@@ -159,7 +159,7 @@ func (p *Peer) ReportPathFailure(reason *Notification) {
 	session := p.session
 	p.mutex.Unlock()
 	if session != nil {
-		session.Close(reason)
+		session.CloseWithoutRestart(reason)
 	}
 	notify.Send(p.pathFailures)
 }

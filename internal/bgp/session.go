@@ -41,8 +41,10 @@ type Session struct {
 	connection   host.Conn
 	socket       syscall.RawConn
 	sendHoldTime time.Duration
-	hasMarkers   bool
-	startedAt    time.Time
+	// finalWriteTimeout is notificationTimeout, except in tests.
+	finalWriteTimeout time.Duration
+	hasMarkers        bool
+	startedAt         time.Time
 	// activeAt is the time of the last recordActivity, relative to startedAt.
 	activeAt atomic.Int64
 
@@ -50,7 +52,7 @@ type Session struct {
 	output sessionOutput
 
 	closeOnce      sync.Once
-	err            error
+	err            atomic.Pointer[error]
 	closedAt       time.Time
 	done           chan struct{}
 	controlStopped chan struct{}
@@ -66,24 +68,25 @@ func startSession(h *handshake, sendHoldTime time.Duration) (*Session, error) {
 		return nil, err
 	}
 	s := &Session{
-		Local:          h.local.capabilities,
-		Remote:         h.remote.capabilities,
-		Encoding:       Encoding{FourByteASN: h.remote.fourByteASN, Internal: h.local.asn == h.remote.asn},
-		RemoteID:       h.remote.routerID,
-		LocalAddress:   getHostAddress(h.connection.LocalAddr()),
-		RemoteAddress:  getHostAddress(h.connection.RemoteAddr()),
-		InterfaceIndex: h.interfaceIndex,
-		Features:       h.local.capabilities.Features & h.remote.capabilities.Features,
-		AcceptsRefresh: h.remote.hasRouteRefresh,
-		HoldTime:       min(h.local.holdTime, h.remote.holdTime),
-		Opening:        h.describeOpening(),
-		connection:     h.connection,
-		socket:         socket,
-		sendHoldTime:   sendHoldTime,
-		hasMarkers:     h.local.capabilities.Markers && h.remote.capabilities.Markers,
-		startedAt:      time.Now(),
-		done:           make(chan struct{}),
-		controlStopped: make(chan struct{}),
+		Local:             h.local.capabilities,
+		Remote:            h.remote.capabilities,
+		Encoding:          Encoding{FourByteASN: h.remote.fourByteASN, Internal: h.local.asn == h.remote.asn},
+		RemoteID:          h.remote.routerID,
+		LocalAddress:      getHostAddress(h.connection.LocalAddr()),
+		RemoteAddress:     getHostAddress(h.connection.RemoteAddr()),
+		InterfaceIndex:    h.interfaceIndex,
+		Features:          h.local.capabilities.Features & h.remote.capabilities.Features,
+		AcceptsRefresh:    h.remote.hasRouteRefresh,
+		HoldTime:          min(h.local.holdTime, h.remote.holdTime),
+		Opening:           h.describeOpening(),
+		connection:        h.connection,
+		socket:            socket,
+		sendHoldTime:      sendHoldTime,
+		finalWriteTimeout: notificationTimeout,
+		hasMarkers:        h.local.capabilities.Markers && h.remote.capabilities.Markers,
+		startedAt:         time.Now(),
+		done:              make(chan struct{}),
+		controlStopped:    make(chan struct{}),
 	}
 	for family := range FamilyCount {
 		s.Encoding.BGPsec[family] = s.Local.BGPsecReceive[family] && s.Remote.BGPsecSend[family]
@@ -114,33 +117,42 @@ func startSession(h *handshake, sendHoldTime time.Duration) (*Session, error) {
 func (s *Session) Close(reason error) {
 	s.closeOnce.Do(func() {
 		reason = cmp.Or(s.findStall(time.Since(s.startedAt)), reason, errSessionClosed)
-		s.err = reason
+		s.err.Store(new(reason))
 		s.closedAt = time.Now()
+		// A running write returns now, and leaves its remainder to sendFinalOutput, whose deadline must be set later than this one.
+		_ = s.connection.SetWriteDeadline(time.Now())
 		close(s.done)
 		if findOutgoingNotification(reason) == nil {
 			_ = s.connection.Close()
-			return
+		} else {
+			_ = s.connection.SetReadDeadline(time.Now())
 		}
-		// Unblock the reader now, and let a running write reach its message boundary.
-		_ = s.connection.SetReadDeadline(time.Now())
-		_ = s.connection.SetWriteDeadline(time.Now().Add(notificationTimeout))
 	})
 }
 
-// closeWithError closes the session and returns the first close reason.
+// CloseWithoutRestart is Close, except that reason also replaces an earlier one that allows graceful restart.
+// It is for a failure that can be detected after the connection has ended, and must have the same effect then.
+func (s *Session) CloseWithoutRestart(reason *Notification) {
+	s.Close(reason)
+	if current := s.err.Load(); AllowsGracefulRestart(*current) {
+		s.err.CompareAndSwap(current, new(error(reason)))
+	}
+}
+
+// closeWithError closes the session and returns the close reason.
 func (s *Session) closeWithError(reason error) error {
 	s.Close(reason)
-	return s.err
+	return s.Err()
 }
 
 // Done returns a channel that is closed when the session ends.
 func (s *Session) Done() <-chan struct{} { return s.done }
 
-// Err returns the first close reason, or nil while the session is open.
+// Err returns the close reason, or nil while the session is open. Only CloseWithoutRestart changes it.
 func (s *Session) Err() error {
 	select {
 	case <-s.done:
-		return s.err
+		return *s.err.Load()
 	default:
 		return nil
 	}

@@ -2,8 +2,11 @@ package bgp
 
 import (
 	"context"
+	"errors"
 	"math"
 	"net"
+	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -32,7 +35,7 @@ type sessionOutput struct {
 	marker  []byte
 	vectors [3][]byte
 	unsent  net.Buffers
-	// hasFailed is true after a write error, which may have split a message.
+	// hasFailed is true after a write error, which may have split a message, and from sendFinalOutput on.
 	hasFailed bool
 
 	// stateMutex guards the fields below it and is never held while blocking.
@@ -55,7 +58,7 @@ type sessionOutput struct {
 }
 
 // Write sends data, which consists of whole messages, and blocks until the
-// kernel has accepted it. An error is the session's close reason.
+// kernel has accepted it. An error means that the session has ended, or will when its input has been read.
 func (s *Session) Write(data []byte) error { return s.writeData(data, false) }
 
 // WriteMarked is Write followed by a marker, if the extension was negotiated.
@@ -96,16 +99,46 @@ func (s *Session) writeLocked(data []byte, isMarked bool) error {
 	out.vectors = [...][]byte{out.control, data, out.marker}
 	out.unsent = out.vectors[:]
 	count, err := out.unsent.WriteTo(s.connection)
+	if err != nil {
+		return s.handleWriteError(err)
+	}
 	out.vectors = [3][]byte{}
 	out.control = out.control[:0]
-	if err != nil {
-		out.hasFailed = true
-		return s.closeWithError(err)
-	}
 	out.stateMutex.Lock()
 	out.writtenBytes += uint64(count)
 	out.stateMutex.Unlock()
 	return nil
+}
+
+// handleWriteError is called with writeMutex held.
+func (s *Session) handleWriteError(err error) error {
+	out := &s.output
+	out.control = nil
+	if errors.Is(err, os.ErrDeadlineExceeded) { // Only Close sets a deadline.
+		out.control = slices.Concat(out.unsent...)
+	} else {
+		out.hasFailed = true
+	}
+	out.vectors = [3][]byte{}
+	// The peer's last messages may precede its reset in the receive queue. The reader gets them, and then finds the connection closed.
+	if errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+		return err
+	}
+	return s.closeWithError(err)
+}
+
+// sendFinalOutput completes an interrupted write and sends the NOTIFICATION. It blocks without writeMutex, so that a peer that
+// does not read delays neither the session's handler nor the withdrawal of its routes.
+func (s *Session) sendFinalOutput(notification *Notification) {
+	out := &s.output
+	out.writeMutex.Lock()
+	remainder, hasFailed := out.control, out.hasFailed
+	out.control, out.hasFailed = nil, true
+	out.writeMutex.Unlock()
+	if !hasFailed && s.connection.SetWriteDeadline(time.Now().Add(s.finalWriteTimeout)) == nil {
+		_, _ = s.connection.Write(notification.AppendMessage(remainder))
+	}
+	_ = s.connection.CloseWrite()
 }
 
 // collectAcknowledgements moves pending acknowledgements to the control
@@ -224,9 +257,8 @@ func (s *Session) runControlWriter() {
 		case <-s.output.controlRequested:
 			s.writeControl(nil)
 		case <-s.done:
-			if notification := findOutgoingNotification(s.err); notification != nil {
-				s.writeControl(notification.AppendMessage(nil))
-				_ = s.connection.CloseWrite()
+			if notification := findOutgoingNotification(s.Err()); notification != nil {
+				s.sendFinalOutput(notification)
 			}
 			return
 		}
@@ -239,7 +271,7 @@ func (s *Session) writeControl(message []byte) {
 	defer out.writeMutex.Unlock()
 	if !out.hasFailed {
 		out.control = append(out.control, message...)
-		// An error closes the session.
+		// An error ends the session.
 		_ = s.writeLocked(nil, false)
 	}
 }

@@ -1,11 +1,13 @@
 package router
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -26,4 +28,18 @@ func TestReloadBelowTheReceivedCountClosesTheSession(t *testing.T) {
 	require.NoError(t, h.reloadConfig())
 	legacy.waitForRoutes(0, nil)
 	<-session.Done()
+}
+
+func TestPrefixLimitAppliesToRoutesThatAreVerifiedAfterTheConnectionHasEnded(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.Peers[0].MaxPrefixes = 999
+	h.editCapabilities = func(capabilities *bgp.Capabilities) { capabilities.Markers = false }
+	upstream, _, _ := h.startFabric()
+	upstream.announceRoutes(0, 1000, h.originKey, h.upstreamKey)
+	require.NoError(t, readField(upstream, &upstream.session).WaitOutputConsumed(t.Context()))
+	upstream.speaker.Close()
+	waitForValue(t, "the limit as the last error", true, func() bool {
+		return strings.Contains(getJSON[[]api.Peer](h, api.PathPeers)[0].LastError, "max_prefixes")
+	})
+	h.waitForReceived(api.ReceivedCounts{})
 }

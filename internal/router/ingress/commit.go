@@ -43,7 +43,7 @@ func (b *batch) commit(isDeferred, isBulk bool) {
 		r.table.Update(b.cause, update)
 	}
 	if exceedsLimit && b.session != nil {
-		b.session.Close(ErrPrefixLimit)
+		b.session.CloseWithoutRestart(ErrPrefixLimit)
 	}
 	if mustWait {
 		r.deferred.wait()

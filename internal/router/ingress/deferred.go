@@ -80,9 +80,10 @@ func (r *Receiver) deferBatch(session *bgp.Session, prepare, commit, free func()
 	})
 }
 
-// discardsInput never returns to false. It is false for an open session, which would acknowledge the input as processed.
+// discardsInput reports whether the session's routes will be dropped anyway. It never returns to false.
+// It is false for an open session, which would acknowledge the input as processed.
 func (r *Receiver) discardsInput(session *bgp.Session) bool {
-	return r.pipeline.isStopping.Load() && session.Err() != nil
+	return session.Err() != nil && (r.pipeline.isStopping.Load() || !AllowsRetention(session))
 }
 
 func (d *deferredBatches) wait() {

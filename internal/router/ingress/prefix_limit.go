@@ -20,6 +20,6 @@ func (r *Receiver) EnforcePrefixLimit(session *bgp.Session) {
 	exceedsLimit := false
 	r.table.Read(func(tx *rib.ReadTx) { exceedsLimit = r.exceedsPrefixLimit(tx) })
 	if exceedsLimit {
-		session.Close(ErrPrefixLimit)
+		session.CloseWithoutRestart(ErrPrefixLimit)
 	}
 }
