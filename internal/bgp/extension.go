@@ -28,6 +28,9 @@ const (
 	FeatureRestartRounds Features = 0x1000
 	// FeaturePathKeys lets an unsigned route name the keys of the signatures that were removed from it.
 	FeaturePathKeys Features = 0x2000
+	// FeatureRetainsRoutes means that the router retains its peer's routes, and will do so for twice its restart time or until End-of-RIB.
+	// It describes the sender alone.
+	FeatureRetainsRoutes Features = 0x80000
 	// FeatureRetiredKeys means that the router can tell a retired key from a revoked one, and so takes its routes signed.
 	FeatureRetiredKeys Features = 0x4000
 	// FeatureBatchSignatures means that the router verifies and forwards packed attestations that share a signature.

@@ -22,8 +22,9 @@ import (
 
 // importSwitch is the next import policy of a receiver.
 type importSwitch struct {
-	importPolicy   *policy.Import
-	maxPrefixCount uint32
+	// previous is the policy with which importPolicy has been compared. A new session replaces it.
+	previous, importPolicy *policy.Import
+	maxPrefixCount         uint32
 }
 
 // generationSwitch is the part of a reload that decides which routes are selected and exported.
@@ -62,10 +63,8 @@ func (r *router) switchGeneration(previous, next *loadedConfig, settings map[*pe
 	s.addImport(r.importer, importSwitch{importPolicy: importerPolicy})
 	for p, peerSettings := range settings {
 		p.policyMutex.Lock()
-		p.storeSettings(peerSettings)
-		importPolicy, exportPolicy := p.bindPolicy()
-		s.addImport(p.receiver, importSwitch{importPolicy, peerSettings.MaxPrefixes})
-		s.exports[p] = exportPolicy
+		s.bindPeer(p, peerSettings)
+		p.policyMutex.Unlock()
 	}
 	if len(previous.Peers) > 0 {
 		s.pendingOriginations = make(map[netip.Prefix]api.Origination, len(s.originations))
@@ -73,7 +72,19 @@ func (r *router) switchGeneration(previous, next *loadedConfig, settings map[*pe
 			s.pendingOriginations[origination.Prefix] = origination
 		}
 	}
-	originMigration := r.views.switchSources(next.Caches, next.ROASources, s.switchPolicies)
+	// A session cannot start while its peer is locked, so the locks cover only the switch, and no wait or scan of the table.
+	originMigration := r.views.switchSources(next.Caches, next.ROASources, func() {
+		for p, peerSettings := range settings {
+			p.policyMutex.Lock()
+			p.storeSettings(peerSettings)
+			if p.receiver.GetImport() != s.imports[p.receiver].previous {
+				s.bindPeer(p, peerSettings)
+			}
+		}
+	}, s.switchPolicies)
+	for p := range settings {
+		p.policyMutex.Unlock()
+	}
 
 	s.migrateNextHopRoutes(originMigration)
 	err := r.applyOriginations(s.originations, transition.CausePolicy)
@@ -92,26 +103,32 @@ func (r *router) switchGeneration(previous, next *loadedConfig, settings map[*pe
 	return err
 }
 
-// compareExports queues the routes whose export has changed, and unlocks the policyMutex of each peer.
+// compareExports queues the routes whose export has changed. The caller's configMutex excludes other changes of the policies.
 func (s *generationSwitch) compareExports() {
 	var group errgroup.Group
 	group.SetLimit((runtime.GOMAXPROCS(0) + 1) / 2)
-	for p := range s.exports {
+	for _, compareExports := range s.comparisons {
 		group.Go(func() error {
-			defer p.policyMutex.Unlock()
-			if compareExports := s.comparisons[p]; compareExports != nil {
-				compareExports()
-			}
+			compareExports()
 			return nil
 		})
 	}
 	_ = group.Wait() // No comparison fails.
 }
 
+// bindPeer is called with the peer's policyMutex held.
+func (s *generationSwitch) bindPeer(p *peer, settings *PeerConfig) {
+	importPolicy, exportPolicy := p.bindPolicy(settings)
+	s.addImport(p.receiver, importSwitch{importPolicy: importPolicy, maxPrefixCount: settings.MaxPrefixes})
+	s.exports[p] = exportPolicy
+}
+
 func (s *generationSwitch) addImport(receiver *ingress.Receiver, next importSwitch) {
+	next.previous = receiver.GetImport()
 	s.imports[receiver] = next
-	if previous := receiver.GetImport(); previous != nil && !previous.Equal(next.importPolicy) {
-		s.importMatchers[receiver] = previous.NewChangeMatcher(next.importPolicy)
+	delete(s.importMatchers, receiver)
+	if next.previous != nil && !next.previous.Equal(next.importPolicy) {
+		s.importMatchers[receiver] = next.previous.NewChangeMatcher(next.importPolicy)
 	}
 }
 

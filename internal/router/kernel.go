@@ -30,11 +30,13 @@ type kernel struct {
 
 // openKernel is called before the table has routes.
 func (r *router) openKernel() (err error) {
-	r.kernel.isForwardingPreserved = r.restarted
-	if r.restarted && r.config.KernelTable != 0 {
+	// An empty data directory does not rule out a restart.
+	r.kernel.isForwardingPreserved = r.restarted || !r.hasRunBefore
+	if r.kernel.isForwardingPreserved && r.config.KernelTable != 0 {
 		if r.kernel.isForwardingPreserved, err = fib.HasOwnRoutes(r.config.KernelTable); err != nil {
 			return fmt.Errorf("kernel_table: %w", err)
 		}
+		r.restarted = r.restarted || r.kernel.isForwardingPreserved
 	}
 	r.kernel.monitor, err = fib.OpenMonitor(r.config.KernelTable)
 	switch {
@@ -92,10 +94,8 @@ func (r *router) followKernel(ctx context.Context) error {
 
 // failIfAttached ends the session, or its graceful restart, if the peer is on the link of one of the interfaces.
 func (p *peer) failIfAttached(interfaces []uint32) {
-	p.policyMutex.Lock()
-	defer p.policyMutex.Unlock()
 	connector := p.connector.Load()
-	if connector != nil && !p.config.Multihop && slices.Contains(interfaces, p.description.Interface) {
+	if connector != nil && !p.config.Multihop && slices.Contains(interfaces, p.interfaceIndex.Load()) {
 		connector.ReportPathFailure(errLinkDown)
 	}
 }

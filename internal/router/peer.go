@@ -42,6 +42,8 @@ type peer struct {
 	settings    *PeerConfig
 	// description is that of the latest session.
 	description policy.Session
+	// interfaceIndex is description.Interface, for the handling of a link failure, which must not wait for policyMutex.
+	interfaceIndex atomic.Uint32
 
 	// sessions is replaced in the transaction that adds or removes a sender, so a transaction sees no freed one.
 	sessions atomic.Pointer[sessionHistory]
@@ -103,6 +105,9 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 		GracefulRestart: true, Restarting: r.restarted && !isClosed(r.advertising), RestartTime: r.config.RestartTime.Duration(),
 		RestartFamilies:     families,
 		ForwardingPreserved: selectFamilies(r.kernel.isForwardingPreserved || p.sessions.Load().establishedCount > 0),
+	}
+	if p.promisesRetention() {
+		capabilities.Features |= bgp.FeatureRetainsRoutes
 	}
 	if p.offersRelay() {
 		capabilities.Features |= bgp.FeatureRelay
@@ -202,7 +207,7 @@ func (p *peer) applyPeerState() {
 
 // applyPolicies is called with policyMutex held.
 func (p *peer) applyPolicies() {
-	importPolicy, exportPolicy := p.bindPolicy()
+	importPolicy, exportPolicy := p.bindPolicy(p.settings)
 	p.receiver.SetImport(importPolicy, p.settings.MaxPrefixes)
 	if current := p.getLink(); current != nil {
 		current.sender.SetExport(exportPolicy)
@@ -228,9 +233,10 @@ func (p *peer) enforceSettings(settings *PeerConfig) {
 }
 
 // bindPolicy is called with policyMutex held.
-func (p *peer) bindPolicy() (*policy.Import, *policy.Export) {
+func (p *peer) bindPolicy(settings *PeerConfig) (*policy.Import, *policy.Export) {
+	p.interfaceIndex.Store(p.description.Interface)
 	p.description.IsDraining = p.router.peerStates.getState(p.config.Name).IsDraining
-	return p.router.config.GetPolicy(p.settings).Bind(p.description)
+	return p.router.config.GetPolicy(settings).Bind(p.description)
 }
 
 func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
@@ -244,7 +250,7 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 		return nil, ingress.ErrPrefixLimit
 	}
 	p.description = describeSession(session, r.config.RouterID, r.kernel.monitor)
-	importPolicy, exportPolicy := p.bindPolicy()
+	importPolicy, exportPolicy := p.bindPolicy(p.settings)
 	r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) {
 		sender := r.egress.AddSender(tx, session, p.receiver.Source(), exportPolicy)
 		started = &link{peer: p, session: session, sender: sender, ended: make(chan struct{}),

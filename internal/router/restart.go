@@ -65,6 +65,12 @@ func (g *endOfRIBGates) getGate(current *link) chan struct{} {
 	return gate
 }
 
+func (g *endOfRIBGates) isOpenForAll() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.areAllOpen
+}
+
 // openAllGates also applies to later sessions.
 func (g *endOfRIBGates) openAllGates() {
 	g.mutex.Lock()

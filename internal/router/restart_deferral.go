@@ -269,6 +269,9 @@ func (l *link) needsFallbackRestart() bool {
 
 // getEndOfRIBGate returns the channel that is closed when the session may carry End-of-RIB.
 func (l *link) getEndOfRIBGate() <-chan struct{} {
+	if l.isRetainedByPeer() {
+		return l.peer.router.retainingPeerGates.endOfRIB
+	}
 	return l.peer.router.endOfRIBGates.getGate(l)
 }
 
@@ -311,6 +314,9 @@ func (r *router) deferAdvertising(ctx context.Context) {
 		}
 		if isComplete {
 			r.endOfRIBGates.openAllGates()
+		}
+		if r.restarted {
+			r.openRetainingPeerGates(isComplete)
 		}
 		if startsAdvertising {
 			close(r.advertising)

@@ -80,3 +80,40 @@ func TestRestartedPeerGetsRecentChangesBeforeTheTable(t *testing.T) {
 	require.Equal(t, routeCount+1, readField(restarted, &restarted.endOfRIBRouteCounts)[0])
 	require.Less(t, readField(restarted, &precedingRouteCount), routeCount/2)
 }
+
+func TestPeerThatRetainsRoutesGetsOnlyTheCompleteTable(t *testing.T) {
+	for name, keepsDataDirectory := range map[string]bool{"restart": true, "empty data directory": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, time.Hour)
+			h.config.RestartTime, h.config.ConnectRetry = config.Duration(30*time.Minute), config.Duration(100*time.Millisecond)
+			h.config.Originate = []netip.Prefix{makePrefix(9).Netip()}
+			if keepsDataDirectory {
+				h.startRouter()
+				h.stop()
+			}
+			h.startSigningRouter(nil)
+			h.peerFeatures = bgp.FeatureRetainsRoutes
+			retaining := h.connectPeer(signedASN, true)
+			require.Equal(t, selectFamilies(true), readField(retaining, &retaining.session).Remote.ForwardingPreserved)
+			retaining.sendEndOfRIB()
+			h.peerFeatures = 0
+			early := h.connectPeer(legacyASN, false)
+			early.announceUnsigned(0, 1)
+			early.sendEndOfRIB()
+
+			// While a peer is missing, the router has a provisional route and loses it again.
+			h.waitForReceived(api.ReceivedCounts{Unsigned: 1})
+			early.waitForRoutes(1, nil)
+			time.Sleep(300 * time.Millisecond)
+			early.send(bgp.AppendWithdrawals(nil, []bgp.Prefix{makePrefix(0)}))
+			h.waitForReceived(api.ReceivedCounts{})
+
+			late := h.connectPeer(upstreamASN, true)
+			late.announceUnsigned(0, 2)
+			late.sendEndOfRIB()
+			waitForValue(t, "End-of-RIB count", 2, func() int { return len(readField(retaining, &retaining.endOfRIBRouteCounts)) })
+			require.Equal(t, []int{3, 3}, readField(retaining, &retaining.endOfRIBRouteCounts))
+			require.Zero(t, readField(retaining, &retaining.withdrawalCount))
+		})
+	}
+}

@@ -107,3 +107,53 @@ func TestNewSessionExtendsNoRetentionBeyondTwoCycles(t *testing.T) {
 	waitForValue(t, "retained routes", 0, func() int { return h.getStatus().Routes.Best.Unsigned })
 	assert.Less(t, time.Since(reconnectedAt), h.config.RestartTime.Duration())
 }
+
+func TestSecondRestartOfAPathsealPeerKeepsRetainedRoutes(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.peerFeatures = bgp.FeatureExportClass
+	upstream, _, legacy := h.startFabric()
+	upstream.announceUnsigned(0, retainedRouteCount)
+	legacy.waitForRoutes(retainedRouteCount, nil)
+	for number := range 3 {
+		upstream.speaker.Close()
+		upstream = h.connectPeer(upstreamASN, true)
+		require.True(t, readField(upstream, &upstream.session).Remote.Features.Has(bgp.FeatureRetainsRoutes))
+		upstream.announceUnsigned(number, number+1)
+		require.NoError(t, readField(upstream, &upstream.session).WaitOutputConsumed(t.Context()))
+		require.Equal(t, retainedRouteCount, h.getStatus().Routes.Best.Unsigned)
+	}
+	upstream.sendEndOfRIB()
+	legacy.waitForRoutes(1, nil)
+	require.NotNil(t, legacy.getRoute(2).asPath)
+}
+
+func TestRetentionLastsWhileAPathsealPeerWithholdsEndOfRIB(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.peerFeatures = bgp.FeatureExportClass
+	h.config.RestartTime = config.Duration(time.Second)
+	upstream, _, legacy := h.startFabric()
+	upstream.announceUnsigned(0, retainedRouteCount)
+	legacy.waitForRoutes(retainedRouteCount, nil)
+	readField(upstream, &upstream.session).Close(nil)
+	upstream.waitForSession(2)
+	time.Sleep(5 * h.config.RestartTime.Duration() / 2)
+	require.Equal(t, retainedRouteCount, h.getStatus().Routes.Best.Unsigned)
+	upstream.sendEndOfRIB()
+	legacy.waitForRoutes(0, nil)
+}
+
+func TestRestartsOfAPathsealPeerExtendNoRetentionBeyondTwoCycles(t *testing.T) {
+	h := newHarness(t, 4*time.Second)
+	h.peerFeatures = bgp.FeatureExportClass
+	h.config.RestartTime, h.config.HoldTime = config.Duration(time.Second), new(config.Duration(3*time.Second))
+	upstream, _, legacy := h.startFabric()
+	upstream.announceUnsigned(0, retainedRouteCount)
+	legacy.waitForRoutes(retainedRouteCount, nil)
+	waitForValue(t, "the end of the first retention", true, func() bool {
+		upstream.speaker.Close()
+		upstream = h.connectPeer(upstreamASN, true)
+		upstream.announceUnsigned(0, 1)
+		time.Sleep(200 * time.Millisecond)
+		return h.getStatus().Routes.Best.Unsigned <= 1
+	})
+}

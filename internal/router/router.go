@@ -4,7 +4,7 @@
 // Locks are taken in this order:
 //
 //  1. router.configMutex
-//  2. peer.policyMutex, of which only the holder of configMutex takes several, and then viewApplier.switchMutex
+//  2. viewApplier.switchMutex, and then peer.policyMutex, of which only the holder of configMutex takes several
 //  3. the mutex of an ingress.Receiver, and then that of a migration's chunk
 //  4. the table's lock, through a transaction
 //  5. the mutex of the signingController
@@ -91,9 +91,10 @@ type router struct {
 	// viewWaitEnded is closed when the starting router is ready to validate, or has waited long enough.
 	viewWaitEnded chan struct{}
 	// advertising is closed when the router may send routes.
-	advertising   chan struct{}
-	endOfRIBGates endOfRIBGates
-	signals       signals
+	advertising        chan struct{}
+	endOfRIBGates      endOfRIBGates
+	retainingPeerGates retainingPeerGates
+	signals            signals
 	// keyCommunitySemaphore lets one session at a time search the table for the routes that need key communities.
 	keyCommunitySemaphore chan struct{}
 
@@ -154,7 +155,7 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 		table: rib.NewTable(), loaded: &loadedConfig{Config: &Config{}},
 		advertising: make(chan struct{}), endOfRIBGates: endOfRIBGates{byLink: map[*link]chan struct{}{}}, signals: newSignals(),
 		relay: tunnel.NewService(config.ASN), viewWaitEnded: make(chan struct{}), caDialer: newCADialer(process, config),
-		cacheTunnel: cachetunnel.NewEndpoint(), keyCommunitySemaphore: make(chan struct{}, 1),
+		cacheTunnel: cachetunnel.NewEndpoint(), keyCommunitySemaphore: make(chan struct{}, 1), retainingPeerGates: newRetainingPeerGates(),
 	}
 	r.stations = station.NewMonitor(r.table, r.logger, process.Alarms, process.Name)
 	r.viewClient = view.NewClient(view.Options{

@@ -36,6 +36,11 @@ func (r *router) runSpeaker(ctx context.Context) error {
 	}
 	r.waitUntil(ctx, time.Until(deadline), r.isReadyToValidate)
 	endViewWait()
+	var deferral sync.WaitGroup
+	defer deferral.Wait()
+	if deferredAt := clock.Now(); !r.restarted {
+		deferral.Go(func() { r.deferForRetainingPeers(ctx, deferredAt) })
+	}
 	r.deferAdvertising(ctx)
 	for ctx.Err() == nil {
 		r.renegotiateSessions(ctx)

@@ -87,9 +87,10 @@ func (a *viewApplier) applyClientState(ctx context.Context) {
 }
 
 // switchSources replaces the caches and ROA sources, and switches to their ROAs in the transaction in which it calls switchPolicies.
+// prepareSwitch runs when no view is being applied any more.
 // It leaves the keys to followViews. The caller must finish the migration, which is nil if the ROAs are the same.
 func (a *viewApplier) switchSources(
-	caches []view.CacheConfig, roaSources []view.ROASourceConfig, switchPolicies func(*rib.Tx),
+	caches []view.CacheConfig, roaSources []view.ROASourceConfig, prepareSwitch func(), switchPolicies func(*rib.Tx),
 ) (migration *ingress.Migration) {
 	a.switchMutex.Lock()
 	defer a.switchMutex.Unlock()
@@ -97,6 +98,7 @@ func (a *viewApplier) switchSources(
 	previous := a.getSnapshot()
 	current := *previous
 	current.origins = a.client.GetOrigins()
+	prepareSwitch()
 	a.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
 		a.snapshot.Store(&current)
 		switchPolicies(tx)

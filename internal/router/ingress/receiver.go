@@ -31,8 +31,10 @@ type Receiver struct {
 	updateCount    atomic.Uint64
 	maxPrefixCount atomic.Uint32
 	isRetaining    atomic.Bool
-	awaitsEndOfRIB [bgp.FamilyCount]atomic.Bool
-	importPolicy   atomic.Pointer[policy.Import]
+	// retentionDeadline is retention.deadline while isRetaining.
+	retentionDeadline atomic.Int64
+	awaitsEndOfRIB    [bgp.FamilyCount]atomic.Bool
+	importPolicy      atomic.Pointer[policy.Import]
 	// lastIndex is the index of the last batch's last prefix. Routers tend to number prefixes in the same order.
 	lastIndex atomic.Uint32
 

@@ -65,7 +65,7 @@ func (r *Receiver) ExpectTable(session *bgp.Session) {
 }
 
 // StartSession precedes a session's first message. If the peer still forwards them, retained routes
-// stay until its End-of-RIB, or until its table has made no progress for Options.RestartTime.
+// stay until its End-of-RIB, or until setRetentionTimer finds no progress.
 func (r *Receiver) StartSession(session *bgp.Session) {
 	r.runPaused(func() {
 		r.session = session
@@ -88,12 +88,21 @@ func (r *Receiver) StartSession(session *bgp.Session) {
 }
 
 // EndSession retains or withdraws the routes of the session, which has ended.
-// Routes that are still retained from an earlier session are withdrawn, unless this one carried no UPDATE.
+// Routes still retained from an earlier session are withdrawn, unless the peer is a Pathseal router or this session carried no UPDATE.
 func (r *Receiver) EndSession() {
 	r.runPaused(func() {
 		defer func() { r.session = nil }()
+		isRenegotiation := errors.Is(r.session.Err(), ErrRenegotiation)
+		timeout := r.pipeline.options.RestartTime
+		if !isRenegotiation {
+			timeout = min(timeout, r.session.Remote.RestartTime)
+		}
+		// As in RFC 8538 section 4.1, a further restart keeps the retained routes, and also their deadline.
+		isContinued := r.IsRetaining() && isPathseal(r.session) && AllowsRetention(r.session) &&
+			r.retention.isDeadlineStrict && r.retention.deadline-clock.Now() >= 2*timeout
 		// The peer may close a connection that is established here to resolve a collision. That is no second restart.
-		if r.IsRetaining() && r.GetUpdateCount() == r.retention.initialUpdateCount && bgp.AllowsGracefulRestart(r.session.Err()) {
+		if r.IsRetaining() && !isContinued && r.GetUpdateCount() == r.retention.initialUpdateCount &&
+			bgp.AllowsGracefulRestart(r.session.Err()) {
 			if remaining := r.retention.reconnectDeadline - clock.Now(); remaining > 0 {
 				r.setRetentionTimer(remaining)
 			} else {
@@ -101,21 +110,44 @@ func (r *Receiver) EndSession() {
 			}
 			return
 		}
-		r.dropRetained(transition.CauseSession, allFamilies)
-		r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) { tx.RetainRoutes(r.source) })
-		r.retention.isRenegotiation = errors.Is(r.session.Err(), ErrRenegotiation)
-		// The peer may have failed a hold time ago.
-		r.retention.deadline = clock.Now() - r.session.HoldTime + r.pipeline.options.RetentionLimit
-		timeout := r.pipeline.options.RestartTime
-		if !r.retention.isRenegotiation {
-			timeout = min(timeout, r.session.Remote.RestartTime)
+		if isContinued { // RetainRoutes requires that no route is retained.
+			r.table.SweepSource(transition.CauseSession, r.source, func(tx *rib.Tx, index rib.Index) { tx.ClearRetention(r.source, index) })
+		} else {
+			r.dropRetained(transition.CauseSession, allFamilies)
+			r.retention.deadline = r.computeRetentionDeadline(r.session)
+			r.retentionDeadline.Store(int64(r.retention.deadline))
+			r.retention.isDeadlineStrict = model.ComputeDeferralLimit(r.pipeline.options.RetentionLimit, r.session.HoldTime, timeout) > 0
 		}
-		r.retention.reconnectDeadline = clock.Now() + timeout
-		r.retention.isDeadlineStrict = model.ComputeDeferralLimit(r.pipeline.options.RetentionLimit, r.session.HoldTime, timeout) > 0
+		r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) { tx.RetainRoutes(r.source) })
+		r.retention.isRenegotiation, r.retention.reconnectDeadline = isRenegotiation, clock.Now()+timeout
 		if r.dropRetained(transition.CauseSession, selectDroppedFamilies(r.session)) {
 			r.setRetentionTimer(timeout)
 		}
 	})
+}
+
+func isPathseal(session *bgp.Session) bool {
+	return session.Remote.Features.Has(bgp.FeatureExportClass)
+}
+
+// computeRetentionDeadline returns retention.deadline for a session that ends now. The peer may have failed a hold time ago.
+func (r *Receiver) computeRetentionDeadline(session *bgp.Session) time.Duration {
+	return clock.Now() - session.HoldTime + r.pipeline.options.RetentionLimit
+}
+
+// PromisesRetention reports whether a session that starts now may have bgp.FeatureRetainsRoutes. replaced is the session that it
+// would replace, or nil. Routes that have become invalid need their replacements at once.
+func (r *Receiver) PromisesRetention(replaced *bgp.Session) bool {
+	deadline := time.Duration(r.retentionDeadline.Load())
+	if !r.IsRetaining() {
+		if replaced == nil {
+			return false
+		}
+		deadline = r.computeRetentionDeadline(replaced)
+	}
+	var counts rib.SourceCounts
+	r.table.Read(func(tx *rib.ReadTx) { counts = tx.GetCounts(r.source) })
+	return counts.PrefixCount > 0 && counts.States[model.RouteInvalid] == 0 && deadline-clock.Now() >= 2*r.pipeline.options.RestartTime
 }
 
 // DropRetainedRoutes withdraws the retained routes at once.
@@ -164,7 +196,8 @@ func (r *Receiver) stopRetentionTimer() {
 	r.isRetaining.Store(false)
 }
 
-// setRetentionTimer withdraws the retained routes after timeout, unless the peer has replaced some of them meanwhile.
+// setRetentionTimer withdraws the retained routes after timeout, unless the peer has replaced some of them meanwhile, or is a
+// connected Pathseal router. That withholds End-of-RIB only while it awaits tables of its own, which may replace no route for a long time.
 func (r *Receiver) setRetentionTimer(timeout time.Duration) {
 	if r.retention.timer != nil {
 		r.retention.timer.Stop()
@@ -177,7 +210,8 @@ func (r *Receiver) setRetentionTimer(timeout time.Duration) {
 				return
 			}
 			extension := min(r.pipeline.options.RestartTime, r.retention.deadline-clock.Now())
-			if count := r.countRetainedRoutes(); count > 0 && count < previousCount && extension > 0 {
+			isAwaitingTables := r.session != nil && isPathseal(r.session)
+			if count := r.countRetainedRoutes(); count > 0 && (count < previousCount || isAwaitingTables) && extension > 0 {
 				r.setRetentionTimer(extension)
 			} else {
 				r.dropRetained(transition.CauseSession, allFamilies)

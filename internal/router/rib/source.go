@@ -88,6 +88,13 @@ func (t *Tx) RetainRoutes(source *Source) {
 	source.counts.ClusterLoopCount = 0
 }
 
+// ClearRetention ends the retention of a source's route, as if it had been announced again.
+func (t *Tx) ClearRetention(source *Source, index Index) {
+	if t.GetLatest(source, index).IsRetained {
+		t.clearRetention(source, index)
+	}
+}
+
 // GetRouterID returns the value given to SetRouterID.
 func (t *ReadTx) GetRouterID(source *Source) netip.Addr { return source.routerID }
 
