@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
@@ -15,6 +16,7 @@ import (
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/signer"
+	"pathseal.example/pathseal/internal/router/station"
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
@@ -127,6 +129,7 @@ func (r *router) applyConfig(next *loadedConfig) error {
 		r.applyKeyChange()
 	}
 	r.caDialer.SetAddresses(next.CAs)
+	r.ingress.SetKeepsLoops(slices.ContainsFunc(next.BMPStations, station.Config.IsPrePolicy))
 	r.stations.SetStations(r.lifetime, next.BMPStations)
 	r.egress.SetBatchSignatures(next.BatchSignatures)
 	r.egress.SetMaxSetSize(next.getMaxSetSize())

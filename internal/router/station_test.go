@@ -38,10 +38,12 @@ type testStation struct {
 	events      []string
 	routes      [2]map[bgp.Prefix]string
 	updateCount int
+	// peerKeys has the type, the distinguisher and the address of each Peer Up, about any AS.
+	peerKeys map[string]bool
 }
 
 func startStation(h *harness) *testStation {
-	s := &testStation{t: h.t, listener: testutil.Must(net.Listen("tcp", "127.0.0.1:0"))}
+	s := &testStation{t: h.t, peerKeys: map[string]bool{}, listener: testutil.Must(net.Listen("tcp", "127.0.0.1:0"))}
 	h.config.BMPStations = []station.Config{{Address: s.listener.Addr().String(), Routes: "both"}}
 	h.t.Cleanup(func() { _ = s.listener.Close() })
 	go func() {
@@ -73,6 +75,9 @@ func (s *testStation) readMessages(socket net.Conn) {
 
 func (s *testStation) applyMessage(messageType byte, body []byte) {
 	const peerHeaderLength = 42
+	if messageType == 3 {
+		s.peerKeys[string(body[:1])+string(body[2:26])] = true
+	}
 	switch {
 	case messageType == 4:
 		s.events, s.routes = nil, [2]map[bgp.Prefix]string{}
@@ -281,4 +286,28 @@ func TestStationGetsBothNextHopsAndNonTransitiveCommunitiesBeforePolicy(t *testi
 		routes, _ := s.getRoutes()
 		return routes[0][prefix]
 	})
+}
+
+func TestStationTellsSessionsWithOneAddressApart(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	s := startStation(h)
+	h.startFabric()
+	waitForValue(t, "the number of distinct peers", 3, func() int {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return len(s.peerKeys)
+	})
+}
+
+func TestStationGetsRoutesWithALoopUpToThePrefixLimit(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.Peers[0].MaxPrefixes = 2
+	s := startStation(h)
+	upstream, _, legacy := h.startFabric()
+	upstream.send(upstream.encodeAnnouncements(nil, bgp.Attributes{ASPath: encodeASPath(upstreamASN, routerASN)}, makeSet(0, 5)...))
+	upstream.announceUnsigned(5, 7)
+	upstream.sendEndOfRIB()
+	s.waitForState(4, 2, "up end4 end4 end2 end2")
+	legacy.waitForRoutes(2, nil)
+	require.Equal(t, 1, readField(upstream, &upstream.sessionCount))
 }

@@ -19,7 +19,8 @@ const (
 
 	reasonLocalNotification, reasonLocalClose, reasonRemoteNotification, reasonRemoteClose = 1, 2, 3, 4
 
-	flagIPv6, flagPostPolicy = 0x80, 0x40
+	flagIPv6, flagPostPolicy      = 0x80, 0x40
+	peerTypeGlobal, peerTypeLocal = 0, 2
 	// bgpLengthOffset is that of the length in a BGP message.
 	bgpLengthOffset = 16
 )
@@ -28,6 +29,8 @@ const (
 type Peer struct {
 	Address, RouterID netip.Addr
 	ASN               uint32
+	// Distinguisher, unless zero, tells a Local Instance Peer from other sessions with its Address.
+	Distinguisher uint64
 }
 
 // appendMessage calls appendBody between the common header and the correction of its length.
@@ -54,7 +57,11 @@ func (p *Peer) appendHeader(dst []byte, flags byte, eventTime time.Time) []byte 
 	if p.Address.Is6() {
 		flags |= flagIPv6
 	}
-	dst = appendAddress(append(dst, 0, flags, 0, 0, 0, 0, 0, 0, 0, 0), p.Address)
+	peerType := byte(peerTypeGlobal)
+	if p.Distinguisher != 0 {
+		peerType = peerTypeLocal
+	}
+	dst = appendAddress(binary.BigEndian.AppendUint64(append(dst, peerType, flags), p.Distinguisher), p.Address)
 	dst = append(binary.BigEndian.AppendUint32(dst, p.ASN), p.RouterID.AsSlice()...)
 	dst = binary.BigEndian.AppendUint32(dst, uint32(max(eventTime.Unix(), 0)))
 	return binary.BigEndian.AppendUint32(dst, uint32(eventTime.Nanosecond()/1000))

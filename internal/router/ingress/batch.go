@@ -193,7 +193,7 @@ func (b *batch) addEntries(prefixes []bgp.Prefix, path int32, arrivalTime time.D
 }
 
 func (b *batch) addEntry(prefix bgp.Prefix, path int32, arrivalTime time.Duration) *entry {
-	if path >= 0 && b.paths[path].match.Reason.IsLoop() {
+	if path >= 0 && b.paths[path].match.Reason.IsLoop() && !b.receiver.pipeline.keepsLoops.Load() {
 		path = pathWithdrawn
 	}
 	// Field stores avoid a stack temporary, whose copy stalls store forwarding.

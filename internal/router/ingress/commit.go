@@ -84,6 +84,9 @@ func (c *committer) commitEntries(isDeferred bool) {
 }
 
 func (c *committer) commitEntry(entry *entry) {
+	if c.exceedsLoopLimit(entry) {
+		entry.path = pathWithdrawn
+	}
 	if entry.path < 0 || !c.commitAnnouncement(entry) {
 		c.isTableFull = c.isTableFull || entry.path >= 0
 		c.commitWithdrawal(entry)

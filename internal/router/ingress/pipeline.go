@@ -61,6 +61,8 @@ type Options struct {
 // Pipeline holds the receivers of a router.
 type Pipeline struct {
 	options Options
+	// keepsLoops is set by SetKeepsLoops.
+	keepsLoops atomic.Bool
 	// parserTokens bounds the large batches between parsing and commit, and with them memory and runnable goroutines.
 	parserTokens chan struct{}
 

@@ -48,5 +48,8 @@ var reasonTexts = [reasonFirstRule]string{
 }
 
 // IsLoop reports whether the route has passed through this router or its AS before, whatever the settings
-// that a reload can change. Such a route is not stored.
+// that a reload can change. Such a route is stored only for a BMP station.
 func (r Reason) IsLoop() bool { return r == ReasonASPathLoop || r == ReasonReflectionLoop }
+
+// IsAnyLoop is IsLoop, or a CLUSTER_LIST loop, which depends on a setting.
+func (r Reason) IsAnyLoop() bool { return r.IsLoop() || r == ReasonClusterLoop }

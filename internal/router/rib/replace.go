@@ -2,7 +2,6 @@ package rib
 
 import (
 	"pathseal.example/pathseal/internal/model"
-	"pathseal.example/pathseal/internal/router/policy"
 )
 
 // routePair holds a source's routes to one prefix. The two are equal if the latest is usable.
@@ -77,8 +76,8 @@ func (t *Tx) countRoute(source *Source, index Index, stored candidate, delta int
 	source.counts.States[stored.getState()] += delta
 	if reason := t.getReason(stored); reason != 0 {
 		source.rejectCounts[reason] += delta
-		if reason == policy.ReasonClusterLoop && stored.flags&flagGeneration == source.generation {
-			source.counts.ClusterLoopCount += delta
+		if reason.IsAnyLoop() && stored.flags&flagGeneration == source.generation {
+			source.counts.LoopCount += delta
 		}
 	}
 	if stored.isSigned() || t.HasPathKeyRoutes() {

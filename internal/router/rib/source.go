@@ -34,8 +34,8 @@ type SourceCounts struct {
 	// PrefixCount is the number of prefixes to which the source has a route, and RetainedCount that
 	// of those which it has not announced since RetainRoutes.
 	PrefixCount, RetainedCount int
-	// ClusterLoopCount is the number of routes with policy.ReasonClusterLoop that are not retained.
-	ClusterLoopCount int
+	// LoopCount is the number of routes with a loop that are not retained.
+	LoopCount int
 }
 
 // Name returns the name given to AddSource.
@@ -85,7 +85,7 @@ func (t *Table) SetRouterID(source *Source, routerID netip.Addr) {
 func (t *Tx) RetainRoutes(source *Source) {
 	source.generation ^= flagGeneration
 	source.counts.RetainedCount = source.counts.PrefixCount
-	source.counts.ClusterLoopCount = 0
+	source.counts.LoopCount = 0
 }
 
 // ClearRetention ends the retention of a source's route, as if it had been announced again.

@@ -130,8 +130,8 @@ func (t *Tx) clearRetention(source *Source, index Index) {
 	for position := range candidates {
 		if candidates[position].source == source.number {
 			candidates[position].flags ^= flagGeneration
-			if t.getReason(candidates[position]) == policy.ReasonClusterLoop {
-				source.counts.ClusterLoopCount++
+			if t.getReason(candidates[position]).IsAnyLoop() {
+				source.counts.LoopCount++
 			}
 		}
 	}

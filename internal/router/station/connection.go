@@ -55,7 +55,7 @@ const (
 )
 
 func newConnection(table *rib.Table, settings Config) *connection {
-	policies := []bool{settings.Routes == routesPostPolicy}
+	policies := []bool{!settings.IsPrePolicy()}
 	if settings.Routes == routesBoth {
 		policies = append(policies, true)
 	}
@@ -65,7 +65,7 @@ func newConnection(table *rib.Table, settings Config) *connection {
 func (c *connection) addFeed(tx *rib.Tx, session *Session) {
 	c.feeds = append(c.feeds, &feed{
 		session: session, changed: tx.WatchSource(session.Source, c.signal),
-		peer: bmp.Peer{Address: session.RemoteAddress, RouterID: session.RemoteID, ASN: session.ASN},
+		peer: bmp.Peer{Address: session.RemoteAddress, RouterID: session.RemoteID, ASN: session.ASN, Distinguisher: session.distinguisher},
 	})
 	tx.Notify(c.signal)
 }

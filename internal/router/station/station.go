@@ -59,6 +59,9 @@ func (c Config) Validate() error {
 	return daemon.ValidateAddress("bmp_station address", c.Address)
 }
 
+// IsPrePolicy reports whether the station gets the routes as they were received.
+func (c Config) IsPrePolicy() bool { return c.Routes != routesPostPolicy }
+
 // Session is an established BGP session. It is immutable but for end, which needs a transaction.
 type Session struct {
 	*bgp.Session
@@ -68,6 +71,8 @@ type Session struct {
 	AwaitsTable func() bool
 
 	startedAt, endedAt time.Time
+	// distinguisher is the lowest number that no other session with RemoteAddress had at the start.
+	distinguisher uint64
 }
 
 // Monitor owns the connections to a router's stations.
@@ -103,6 +108,15 @@ func NewMonitor(table *rib.Table, logger *slog.Logger, alarms *daemon.Alarms, ro
 // AddSession precedes the session's first route.
 func (m *Monitor) AddSession(tx *rib.Tx, session *Session) {
 	session.startedAt = time.Now()
+	isTaken := map[uint64]bool{}
+	for _, other := range m.sessions {
+		if other.RemoteAddress == session.RemoteAddress {
+			isTaken[other.distinguisher] = true
+		}
+	}
+	for isTaken[session.distinguisher] {
+		session.distinguisher++
+	}
 	m.sessions[session.Source] = session
 	for _, current := range m.connections {
 		current.addFeed(tx, session)
