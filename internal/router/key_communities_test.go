@@ -126,7 +126,7 @@ func TestRouterThatDoesNotSignPassesOnKeyCommunitiesUnderAFreshView(t *testing.T
 	require.NoError(t, err)
 	waitForValue(t, "view", "fresh", func() string {
 		h.cache.Publish(rtr.Data{Attestation: attestation, ReadAt: clock.Now()})
-		return string(h.getStatus().View.State)
+		return h.getStatus().View.State
 	})
 	upstream, legacy := h.connectPeer(upstreamASN, false), h.connectPeer(legacyASN, false)
 	upstream.announceWithKeyCommunity(0, h.originKey)

@@ -121,7 +121,9 @@ func (f *fabric) stopNode(node *inventory.Node) (start func()) {
 	}
 }
 
-func (f *fabric) startsFromV040() bool { return f.previousBinary == os.Getenv(testutil.V040BinaryVariable) }
+func (f *fabric) startsFromV040() bool {
+	return f.previousBinary == os.Getenv(testutil.V040BinaryVariable)
+}
 
 // adaptConfig is the upgrade step for a lab's timers, or its reverse if the previous release is selected.
 func (f *fabric) adaptConfig(node *inventory.Node) {
