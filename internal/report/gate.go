@@ -297,6 +297,9 @@ func (e *gateEvaluation) addAnswers(group *routerGroup) {
 	}
 	if evidence := &e.evidence; !e.isSkipped(group.groupKey) {
 		evidence.AnsweredCount += len(routers) - unansweredCount
+		if dependentCount == 0 && unansweredCount > releasedCount && e.nameLimit > 0 && slices.ContainsFunc(index.overflowed, e.mayHideRoutes) {
+			evidence.DependentCount++
+		}
 		evidence.DependentCount += dependentCount
 		evidence.RouteCount += routeCount
 		evidence.Quiescent = evidence.Quiescent && isQuiescent
@@ -306,4 +309,10 @@ func (e *gateEvaluation) addAnswers(group *routerGroup) {
 			evidence.HoldTime = max(evidence.HoldTime, totals.holdTime)
 		}
 	}
+}
+
+// mayHideRoutes reports whether the full summary of v lacks an answer that the gate awaits. It must not time out as a missing one.
+func (e *gateEvaluation) mayHideRoutes(v *vertex) bool {
+	_, isListed := v.findExplicitAnswer(e.query.Probe, e.number)
+	return !isListed && v.summary.through < e.number && e.awaited.containsRouter(v)
 }

@@ -69,6 +69,8 @@ type answerIndex struct {
 	// listed holds the answers that the reports list.
 	listed map[probeRoundID][]listedAnswer
 	zeros  zeroIndex
+	// overflowed holds the routers whose summaries are full, and so omit further answers with routes.
+	overflowed []*vertex
 }
 
 type outputTotals struct {
@@ -185,6 +187,9 @@ func (g *routerGroup) indexAnswers() *answerIndex {
 	for count, v := range index.byWatermark {
 		index.totals = append(index.totals, index.totals[count].addRouter(v))
 		index.zeros.addRouter(v)
+		if len(v.report.Answers) >= maxExceptionCount {
+			index.overflowed = append(index.overflowed, v)
+		}
 		for position := range v.report.Answers {
 			answer := &v.report.Answers[position]
 			id := getAnswerID(answer) // With one expression for the key, the append takes one lookup.

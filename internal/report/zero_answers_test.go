@@ -159,3 +159,11 @@ func BenchmarkOrderEvidence(b *testing.B) {
 		})
 	}
 }
+
+func TestRoutesBeyondAFullSummaryStillHoldTheirDrains(t *testing.T) {
+	f := newRingFederation(3, maxExceptionCount+4)
+	f.sendAnswers(func(router, _ int) (int, bool) { return router % 2, false }, true)
+	for index, gate := range f.gates {
+		require.Equal(t, 1, f.EvaluateGate(gate.Probe.Key.ASN, gate, f.now).DependentCount, "gate %d", index)
+	}
+}

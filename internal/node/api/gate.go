@@ -45,6 +45,7 @@ type GateEvidence struct {
 	SilentCount int           `json:"silent_count,omitempty"`
 	SilentWait  time.Duration `json:"silent_wait_ns,omitempty"`
 	// DependentCount counts the blocking routers with CauseDependent, and RouteCount sums their routes.
+	// It is at least 1 while a router has routes under too many keys to report those under this one.
 	DependentCount int `json:"dependent_count,omitempty"`
 	RouteCount     int `json:"route_count,omitempty"`
 	// AnsweredCount counts the routers that have answered the probe, with any route count.
