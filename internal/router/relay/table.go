@@ -39,6 +39,8 @@ type Table struct {
 
 	links       []*Link
 	endSequence uint64
+	// avoidedHops holds, for some of Caches, the path of the last stream. Every other stream's end clears it.
+	avoidedHops map[identity.Identity][]NodeID
 }
 
 // AddLink ranks link as if it had ended the latest stream, so that a peer gains nothing from a new session.
@@ -130,38 +132,60 @@ func (t *Table) FindAddress(source *Link, path Path) string {
 
 // SelectLink returns the next link of a stream that came from source along passed, or nil. Both are zero for the router's own
 // stream, apart from passed.Cache. It prefers the link whose last stream ended longest ago, so repeated attempts
-// try every path, at each router on the way. One source gets at most half of a link's streams.
+// try every path, at each router on the way. Every other attempt first avoids the routers of the previous one, since many paths
+// may lead through one that has hung. One source gets at most half of a link's streams.
 func (t *Table) SelectLink(source *Link, passed Path) (selected *Link) {
 	if source != nil && !t.isPermitted(source, passed.Cache) || slices.Contains(passed.Hops, t.ID) {
 		return nil
 	}
 	hasPassed := func(hop NodeID) bool { return slices.Contains(passed.Hops, hop) }
-	var selectedHopCount int
+	isAvoided := func(hop NodeID) bool { return slices.Contains(t.avoidedHops[passed.Cache], hop) }
+	var selectedHopCount, selectedOverlap int
 	for _, link := range t.links {
-		index := slices.IndexFunc(link.received.Paths, func(path Path) bool { return path.Cache == passed.Cache })
-		if index < 0 || link == source || link.CountFreeStreams() <= link.openedCounts[source] {
+		hops := link.findHops(passed.Cache)
+		if hops == nil || link == source || link.CountFreeStreams() <= link.openedCounts[source] ||
+			len(passed.Hops)+len(hops) > MaxHopCount || slices.ContainsFunc(hops, hasPassed) {
 			continue
 		}
-		hops := link.received.Paths[index].Hops
-		if len(passed.Hops)+len(hops) > MaxHopCount || slices.ContainsFunc(hops, hasPassed) {
-			continue
-		}
-		if selected == nil || cmp.Or(cmp.Compare(link.endSequence, selected.endSequence), cmp.Compare(len(hops), selectedHopCount),
-			cmp.Compare(selected.CountFreeStreams(), link.CountFreeStreams())) < 0 {
-			selected, selectedHopCount = link, len(hops)
+		overlap := min(slices.IndexFunc(hops, isAvoided), 0)
+		if selected == nil || cmp.Or(cmp.Compare(overlap, selectedOverlap), cmp.Compare(link.endSequence, selected.endSequence),
+			cmp.Compare(len(hops), selectedHopCount), cmp.Compare(selected.CountFreeStreams(), link.CountFreeStreams())) < 0 {
+			selected, selectedHopCount, selectedOverlap = link, len(hops), overlap
 		}
 	}
 	return selected
 }
 
+func (l *Link) findHops(cache identity.Identity) []NodeID {
+	if index := slices.IndexFunc(l.received.Paths, func(path Path) bool { return path.Cache == cache }); index >= 0 {
+		return l.received.Paths[index].Hops
+	}
+	return nil
+}
+
 // OpenStream continues a stream on link, the result of SelectLink. The caller calls recordEnd once, when it closes the stream.
 func (t *Table) OpenStream(link, source *Link, passed Path) (stream *Stream, recordEnd func()) {
 	link.openedCounts[source]++
+	var avoidedHops []NodeID
+	if t.avoidedHops[passed.Cache] == nil {
+		avoidedHops = link.findHops(passed.Cache)
+	}
 	return link.OpenStream(Path{passed.Cache, append(slices.Clone(passed.Hops), t.ID)}), func() {
 		t.endSequence++
 		link.endSequence = t.endSequence
+		t.setAvoidedHops(passed.Cache, avoidedHops)
 		if link.openedCounts[source]--; link.openedCounts[source] == 0 {
 			delete(link.openedCounts, source)
 		}
+	}
+}
+
+// setAvoidedHops ignores a cache that only peers name, so that they cannot make the map grow.
+func (t *Table) setAvoidedHops(cache identity.Identity, hops []NodeID) {
+	if t.avoidedHops == nil {
+		t.avoidedHops = map[identity.Identity][]NodeID{}
+	}
+	if slices.ContainsFunc(t.Caches, func(own Cache) bool { return own.Identity == cache }) {
+		t.avoidedHops[cache] = hops
 	}
 }

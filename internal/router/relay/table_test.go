@@ -146,3 +146,22 @@ func TestFloodingPeerLeavesStreamsAndPathsToOthers(t *testing.T) {
 	require.Len(t, table.CreateAnnouncement(other).Paths, MaxPathCount)
 	require.Equal(t, "cache", f.traceStream(f.tables[3], federationCache))
 }
+
+func TestThirdAttemptAvoidsTheRouterThatAllFailedPathsShare(t *testing.T) {
+	const client, direct, hung, indirectCount = 0, 1, 2, 9
+	f := newTestFabric(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)
+	f.tables[client].Caches = []Cache{{Identity: federationCache}}
+	f.tables[direct].Caches, f.tables[hung].Caches = []Cache{{federationCache, "cache"}}, []Cache{{federationCache, "nowhere"}}
+	f.connectRouters(client, direct)
+	for index := hung + 1; index <= hung+indirectCount; index++ {
+		f.connectRouters(client, index)
+		f.connectRouters(hung, index)
+	}
+	f.exchangeAnnouncements()
+	for failureCount, attempt := 0, 0; attempt < 4*indirectCount; attempt++ {
+		if failureCount++; f.traceStream(f.tables[client], federationCache) == "cache" {
+			failureCount = 0
+		}
+		require.Less(t, failureCount, 3)
+	}
+}
