@@ -30,6 +30,7 @@ An ordered emergency has the order's deadline as its only one, and takes the bat
 If the router does not answer, the key drains without a switch: a stopped router's key goes when its peers have dropped its routes,
 and a router that only its CA cannot reach keeps its key until the deadline. The stage keeps the emergency's 0.1 cycle, because the relay and pending routes cover
 a router that lacks the key. In an island of unknown extent the drain lasts 0.1 cycle; the two cycles of a scheduled stage and of its drain would pass the deadline.
+Both shortcuts lost routes, and [were replaced](order-gates.md).
 
 Two scans at the replicas grew with members × keys, and are gone: deriving records after an emergency visited every key, and each read by a cache
 after a write visited every entry to find the ended origins.

@@ -66,7 +66,7 @@ func (r *router) activateKey(request *http.Request, activation api.KeyActivation
 	if err != nil {
 		return status, httpapi.Errorf(http.StatusBadRequest, "private_key: %v", err)
 	}
-	if err := r.signing.signer.ActivateKey(activation.Lease, key, time.Now()); err != nil {
+	if err := r.signing.signer.ActivateKey(activation, key, time.Now()); err != nil {
 		return status, convertSignerError(err)
 	}
 	r.applyKeyChange()

@@ -27,10 +27,11 @@ const (
 
 // reconcileOutputs passes the machines' outputs to the I/O goroutines, waking only those whose input has changed.
 func (m *member) reconcileOutputs(events []api.KeyEvent, now time.Time) {
+	routers := m.listRouters()
+	m.reconcileRevocations(routers, now)
 	if !m.recovered {
 		return
 	}
-	routers := m.listRouters()
 	for _, router := range routers {
 		machine := router.machine
 		request := routerRequest{switchPending: machine.HasPendingSwitch(), stoppedSKIs: machine.ListStoppedKeys(),
@@ -48,7 +49,6 @@ func (m *member) reconcileOutputs(events []api.KeyEvent, now time.Time) {
 	}
 	m.log.setMovedRouters(m.listMovedRouters(routers))
 	m.updateASPAAlarm()
-	m.reconcileRevocations(routers)
 	m.reconcileGates(routers, now)
 	m.reconcilePublication(routers, m.selectCommitDelay(events))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/rollover"
@@ -17,9 +18,10 @@ const maxConcurrentRevocationCount = 16
 
 // reconcileRevocations passes on the revocations that an operator's emergency has decided and the ledger lacks.
 // One that the CA has inferred waits for its commit, which the lease fences. So do the thousands of an order.
-func (m *member) reconcileRevocations(routers []*managedRouter) {
+func (m *member) reconcileRevocations(routers []*managedRouter, now time.Time) {
 	var requests []revocation.Request
 	for _, router := range routers {
+		requests = append(requests, router.machine.ListOverdueRevocations(m.ledger, now)...)
 		for _, key := range router.machine.Keys {
 			if cause := key.RevokedBy; key.State == api.KeyRevoked && !key.IsAcknowledged() && !key.PublishedAt.IsZero() &&
 				cause.Emergency && !cause.IsOrdered && cause.Actor != rollover.ActorRecovery && !m.ledger.IsKeyRevoked(m.ledger.Member, key.SKI) &&

@@ -222,12 +222,13 @@ func containsAllSKIs(set, subset []model.SKI) bool {
 
 // applyRequest returns the router's status after it has carried out request.
 func (c *routerClient) applyRequest(ctx context.Context, request routerRequest, lease api.Lease) (status api.SigningKeyStatus, err error) {
+	known := c.status
 	// The router learns the lease before it is asked for its keys, so no superseded CA can deliver one after the answer.
 	if c.status == nil || c.status.Lease != lease.LeaseID ||
 		!containsAllSKIs(c.status.StoppedSKIs, request.stoppedSKIs) || !containsAllSKIs(c.status.SuspectedSKIs, request.suspectedSKIs) {
 		stop := api.SigningKeyStop{Lease: lease, SKIs: request.stoppedSKIs, SuspectedSKIs: request.suspectedSKIs}
-		err := c.sendRequest(ctx, http.MethodPost, api.PathSigningKeyStop, stop, nil)
-		if err != nil {
+		known = &api.SigningKeyStatus{}
+		if err := c.sendRequest(ctx, http.MethodPost, api.PathSigningKeyStop, stop, known); err != nil {
 			return status, httpapi.ExplainMissingPath(err)
 		}
 	}
@@ -235,6 +236,7 @@ func (c *routerClient) applyRequest(ctx context.Context, request routerRequest, 
 		err = c.sendRequest(ctx, http.MethodGet, api.PathSigningKey, nil, &status)
 	} else {
 		activation := api.KeyActivation{PrivateKey: request.delivery.PrivateKey, Lease: lease}
+		activation.Predecessor = &api.KeyPredecessor{SKI: known.DeliveredSKI}
 		err = c.sendRequest(ctx, http.MethodPost, api.PathSigningKey, activation, &status)
 	}
 	if err == nil && status.Lease.Compare(lease.LeaseID) > 0 {

@@ -49,6 +49,7 @@ func (m *member) reconcileMachines(now time.Time) {
 		policy := &router.machine.Policy
 		policy.ASN = cmp.Or(settings.ASN, m.loaded.ASN)
 		policy.External = settings.External
+		policy.HasStandardView = settings.StandardRTR
 		policy.HasStopCommand = settings.StopCommand != ""
 		policy.Decommissioned = false
 	}

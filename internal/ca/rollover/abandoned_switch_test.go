@@ -19,8 +19,7 @@ func TestOnlyTheUnconfirmedNewKeyOfAnEmergencyIsAnAbandonedReplacement(t *testin
 	require.False(t, h.IsAbandonedReplacement(newKey))
 
 	h.unreachable, h.isCutOff = true, true
-	h.now = h.now.Add(time.Minute)
-	h.runSteps()
+	h.runFor(time.Minute, time.Second)
 	h.checkPhase(id, api.PhaseRevoke)
 	require.Equal(t, []KeyState{api.KeyRevoked, api.KeyRevoked}, []KeyState{oldKey.State, newKey.State})
 	require.False(t, h.IsAbandonedReplacement(oldKey))

@@ -15,8 +15,8 @@ type routerContact struct {
 	attempted, observed, reachable bool
 	observedAt, failedAt           time.Time
 	status                         api.SigningKeyStatus
-	// timedOutAt is when a call first timed out since the last answer, or zero.
-	timedOutAt time.Time
+	// firstFailedAt and timedOutAt are when a call first failed, and first timed out, since the last answer, or zero.
+	firstFailedAt, timedOutAt time.Time
 }
 
 // hasSwitchedTo reports whether the router holds key and signs with no other. While its view
@@ -55,6 +55,7 @@ func (m *Machine) ObserveFailure(now time.Time) {
 	m.contact.attempted = true
 	m.contact.reachable = false
 	m.contact.failedAt = now
+	m.contact.firstFailedAt = cmp.Or(m.contact.firstFailedAt, now)
 }
 
 // ObserveTimeout is ObserveFailure for a call that timed out, as it does while the router is starved or its disk stalls.
@@ -68,6 +69,9 @@ func (m *Machine) ObserveTimeout(now time.Time) {
 func (m *Machine) ObserveRouter(status api.SigningKeyStatus, now time.Time) {
 	if !m.contact.observed {
 		m.reconcileHistory(status)
+	}
+	if key := m.findKeyInState(api.KeyStandby); key != nil && (!m.contact.reachable || !status.StartedAt.Equal(m.RouterStartedAt)) {
+		key.stage.openUntil = time.Time{} // Its island may have been smaller without its sessions.
 	}
 	m.contact = routerContact{attempted: true, observed: true, reachable: true, observedAt: now, status: status}
 	m.DeliveredSKI = status.DeliveredSKI

@@ -217,15 +217,17 @@ func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string
 	}
 	if evidence.BlockingRouterCount == 0 && gate.probe.PreviousProbeRound != 0 && evidence.Quiescent {
 		gate.drainedAt = cmp.Or(gate.drainedAt, gate.previousProbeRoundAt, now)
-		if evidence.NonReportingCount > 0 && !r.isExpedited() && now.Before(m.computeFixedWaitEnd(r)) {
+		if evidence.NonReportingCount > 0 && !r.isExpedited() && now.Before(m.computeFixedWaitEnd(r)) ||
+			m.needsFullEvidence(r, key) && !m.hasFullEvidence(r, evidence) {
 			return ""
 		}
-		return classifyDrain(r, evidence)
+		return classifyDrain(evidence)
 	}
 	if evidence.DependentCount > 0 {
 		gate.drainedAt = time.Time{}
 	}
-	if deadline, result := m.computeDrainDeadline(r, key); evidence.HasMajorityAnswered() && !now.Before(deadline) {
+	if deadline, result := m.computeDrainDeadline(r, key); evidence.HasMajorityAnswered() && !now.Before(deadline) &&
+		!m.needsFullEvidence(r, key) {
 		return result
 	}
 	if evidence.BlockingRouterCount == 0 || gate.isPartialProbeRoundDue(m.Policy.Cycle, now) {
@@ -242,26 +244,29 @@ func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string
 }
 
 // classifyDrain returns the api.Rollover.DrainResult of a gate without blocking routers.
-func classifyDrain(r *Rollover, evidence api.GateEvidence) string {
+func classifyDrain(evidence api.GateEvidence) string {
 	switch {
 	case evidence.StalledCount > 0:
 		return api.DrainUnsigned
-	case evidence.SkippedCount+evidence.DisconnectedCount > 0, evidence.NonReportingCount > 0 && !r.Emergency:
+	case evidence.SkippedCount+evidence.DisconnectedCount+evidence.NonReportingCount > 0:
 		return api.DrainUnconfirmed
 	}
 	return api.DrainComplete
 }
 
-// computeFixedWaitEnd returns until when a scheduled or ordered drain waits in an island of unknown extent.
+// computeFixedWaitEnd returns until when a scheduled or ordered drain waits in an island of unknown extent. The wait counts from
+// when the reporting routers had passed on every re-sign. If the router has stopped without being offered a key, there are none.
 func (m *Machine) computeFixedWaitEnd(r *Rollover) time.Time {
-	if r.isOrdered() {
-		return r.PhaseStartedAt.Add(m.Policy.Cycle.EmergencyStallTimeout())
-	}
-	end := r.PhaseStartedAt.Add(m.Policy.Cycle.FreshnessLimit())
+	cycle, start := m.Policy.Cycle, r.PhaseStartedAt
+	var tunnelWaitEnd time.Time
 	for _, key := range m.listRetiringKeys(r) {
-		end = clock.SelectLater(end, key.drain.tunnelWaitEndsAt)
+		start = clock.SelectLater(start, key.drain.drainedAt)
+		tunnelWaitEnd = clock.SelectLater(tunnelWaitEnd, key.drain.tunnelWaitEndsAt)
 	}
-	return end
+	if m.hasMissedSwitch(r) && m.findKeyInState(api.KeyActive) == nil && start.Before(cycle.ComputeSigningStop(r.OrderDeadline)) {
+		return start.Add(cycle.EmergencyStallTimeout())
+	}
+	return clock.SelectLater(start.Add(cycle.FreshnessLimit()), tunnelWaitEnd)
 }
 
 // computeDrainDeadline returns when a scheduled drain gate opens if its evidence stays the same, and

@@ -193,6 +193,8 @@ func (p prediction) describeEarlyRevocation() string {
 		return fmt.Sprintf("the key would be revoked after %s unless an operator has switched the router to a new one", limit)
 	case convertSeconds(p.Survey.ResignSeconds) > limit:
 		return fmt.Sprintf("the re-sign needs about %.0f s, but the key would be revoked after %s", p.Survey.ResignSeconds, limit)
+	case p.Survey.Evidence.NonReportingCount > p.Survey.SilentCount:
+		return "the drain would not wait for the routers that cannot report, so they may lose routes until the re-signs arrive"
 	}
 	return ""
 }

@@ -34,10 +34,12 @@ func (m *Machine) startEmergency(emergency *Rollover, now time.Time) {
 		}
 	}
 	m.exposeUnknownKeys()
-	emergency.CompromisedSKIs = m.listCompromisedKeys()
+	if emergency.isExpedited() {
+		emergency.CompromisedSKIs = m.listCompromisedKeys()
+	}
 	m.startRollover(emergency, now)
 	emergency.PhaseStartedAt = publishingSince
-	if nextKey != nil && nextKey.External && nextKey.SKI != m.DeliveredSKI {
+	if emergency.isExpedited() && nextKey != nil && nextKey.External && nextKey.SKI != m.DeliveredSKI {
 		m.RevokeKey(nextKey, emergency.getCause(), now) // See discardsStandby.
 	}
 }
@@ -54,7 +56,7 @@ func (s *State) listCompromisedKeys() (skis []model.SKI) {
 
 // coversKey reports whether r is an unfinished emergency, and key was activated before it and valid at its first request.
 func (r *Rollover) coversKey(key *Key) bool {
-	wasActivated := !key.ActivatedAt.IsZero() && !key.ActivatedAt.After(r.RequestedAt) && key.SKI != r.NewSKI
+	wasActivated := !key.ActivatedAt.IsZero() && !key.ActivatedAt.After(r.RequestedAt) && key.SKI != r.NewSKI && r.mayRetireKey(key)
 	wasValid := key.RevokedAt.IsZero() || key.RevokedAt.After(cmp.Or(r.FirstRequestedAt, r.RequestedAt))
 	return r.Emergency && !r.IsFinished() && wasActivated && wasValid
 }
@@ -75,8 +77,8 @@ func (m *Machine) ListSuspectedKeys() (skis []model.SKI) {
 // repeatLostEmergency queues an emergency if an earlier process reported an unrevoked key to the router as suspected.
 // A rollover that is already replacing or draining the key gets two cycles to revoke it.
 func (m *Machine) repeatLostEmergency(now time.Time) {
-	suspected := m.contact.status.SuspectedSKIs
-	if !m.hasUnrevokedKey(suspected) || !m.mayHoldKey() || m.HasExpeditedEmergency() {
+	suspected := slices.DeleteFunc(slices.Clone(m.contact.status.SuspectedSKIs), m.willRevokeExpedited)
+	if !m.hasUnrevokedKey(suspected) || !m.mayHoldKey() {
 		m.lostEmergencyDeadline = time.Time{}
 		return
 	}
@@ -88,6 +90,13 @@ func (m *Machine) repeatLostEmergency(now time.Time) {
 		r.Emergency = true
 		r.AllKeys = true // The router does not say.
 	}
+}
+
+// willRevokeExpedited reports whether an expedited emergency revokes the key ski. One that has switched revokes no later key.
+func (s *State) willRevokeExpedited(ski model.SKI) bool {
+	return slices.ContainsFunc(s.Rollovers, func(r *Rollover) bool {
+		return r.isExpedited() && (r.isInPhase(api.PhaseQueued, api.PhasePublish, api.PhaseStage) || slices.Contains(r.RetiringSKIs, ski))
+	})
 }
 
 func (s *State) hasUnrevokedKey(skis []model.SKI) bool {
@@ -110,17 +119,15 @@ func (m *Machine) HasEmergency() bool {
 // computeContactDeadline returns when an emergency stops retrying a router that does not answer.
 // The time includes the wait for this process's first call, which precedes r.StartedAt.
 func (m *Machine) computeContactDeadline(r *Rollover) time.Time {
-	if r.isOrdered() && r.Phase == api.PhaseSwitch { // The router may sign with the new key, which must then stay valid.
-		return r.OrderDeadline
-	}
 	waitingSince := clock.SelectEarlier(clock.SelectLater(r.RequestedAt, m.recoveredAt), r.StartedAt)
 	stallTimeout := m.Policy.Cycle.EmergencyStallTimeout()
-	deadline := waitingSince.Add(min(stallTimeout, maxContactTimeout))
+	deadline := clock.SelectLater(waitingSince, m.contact.firstFailedAt).Add(min(stallTimeout, maxContactTimeout))
 	if r.isOrdered() { // It drains the keys of an unreachable router too.
 		return deadline
 	}
 	// A router whose calls time out may only be slow, and gets the time of one that answers.
-	return clock.SelectLater(deadline, clock.SelectEarlier(waitingSince, m.contact.timedOutAt).Add(stallTimeout))
+	silentSince := clock.SelectEarlier(clock.SelectLater(waitingSince, m.contact.observedAt), m.contact.timedOutAt)
+	return clock.SelectLater(deadline, silentSince.Add(stallTimeout))
 }
 
 // lacksEmergencyKey reports whether r depends on a key that may never be issued, enrolled or confirmed.
@@ -163,7 +170,11 @@ func (m *Machine) computeEmergencyDrainLimit(r *Rollover) time.Time {
 	switchStartedAt = clock.SelectEarlier(switchStartedAt, r.PhaseStartedAt)
 	deadline := switchStartedAt.Add(cycle.EmergencyDrainTimeout())
 	// The total limit holds if the publication took no longer than the staging may. A later switch gets the whole drain.
-	if switchStartedAt.Sub(r.StartedAt) <= 2*cycle.EmergencyStageTimeout() {
+	maxSwitchDelay := 2 * cycle.EmergencyStageTimeout()
+	if isWithin(r.PublicationAcknowledgedAt, r.StartedAt, r.StartedAt.Add(cycle.EmergencyStageTimeout())) {
+		maxSwitchDelay += cycle.EmergencyStallTimeout() // The router may have failed at the end of the stage.
+	}
+	if switchStartedAt.Sub(r.StartedAt) <= maxSwitchDelay {
 		deadline = clock.SelectEarlier(deadline, r.StartedAt.Add(cycle.EmergencyStageTimeout()+cycle.EmergencyDrainTimeout()))
 	}
 	return deadline
@@ -179,6 +190,9 @@ func (m *Machine) computeEmergencyDrainDeadline(r *Rollover) (deadline time.Time
 	stallTimeout := max(m.Policy.Cycle.EmergencyStallTimeout(), cmp.Or(r.evidence.HoldTime, m.Policy.SilenceTimeout))
 	if stalledAt := r.progressAt.Add(stallTimeout); r.isExpedited() && !r.progressAt.IsZero() && stalledAt.Before(deadline) {
 		return stalledAt, api.DrainStalled
+	}
+	if r.awaitsOnlyNonReporting() {
+		return deadline, api.DrainUnconfirmed
 	}
 	return deadline, api.DrainTimeout
 }

@@ -53,6 +53,8 @@ func (m *Machine) ConfirmSwitch(ski model.SKI, now time.Time) error {
 		// The key was retired or revoked while the router switched to it. The ledger takes no activation after a revocation.
 		key.ActivationEstimated = true
 		m.recordInterruptedSwitch(key, key.SwitchStartedAt, cmp.Or(key.RevokedAt, now), now)
+	case key.State == api.KeyActive && key != m.findSwitchingKey() && !key.SwitchStartedAt.IsZero():
+		m.recordInterruptedSwitch(key, now, now, now) // An order has pre-empted the rollover that asked for it.
 	case key.State != api.KeyActive:
 		return fmt.Errorf("key %s is %s, and no rollover has asked for a switch to it", ski, m.DescribeKey(key).State)
 	}

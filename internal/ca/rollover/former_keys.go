@@ -76,12 +76,15 @@ func (m *Machine) reconcileFormerKeys(owners map[model.SKI]*Machine, now time.Ti
 	}
 }
 
-// findReplacedKey returns the key that a rollover would replace and revoke, or nil. Only an emergency revokes one of a former name.
-func (m *Machine) findReplacedKey(isEmergency bool) *Key {
-	if isEmergency {
-		return cmp.Or(m.findSigningKey(), m.findFormerSigningKey())
+// findReplacedKey returns the key that r would replace and revoke, or nil. Only an emergency revokes one of a former name.
+func (m *Machine) findReplacedKey(r *Rollover) *Key {
+	switch key := m.findSigningKey(); {
+	case key == nil && r.Emergency:
+		return m.findFormerSigningKey()
+	case key != nil && r.mayRetireKey(key):
+		return key
 	}
-	return m.findSigningKey()
+	return nil
 }
 
 // listFormerKeyEntries reports as compromised the keys of a former name that were retired in the two cycles before an emergency, so that

@@ -10,6 +10,27 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
+// stageGate is the evidence that this process has collected for the standby at its Position.
+type stageGate struct {
+	// observedAt is when the latest evidence arrived. outageDuration sums the earlier gaps; see computeOutageStart.
+	observedAt     time.Time
+	outageDuration time.Duration
+	// isConfirmed means that some evidence had no blocking router.
+	isConfirmed bool
+	// Evidence has opened the gate for the rollover openRolloverID. It expires at openUntil, or when the router returns from a failure.
+	openRolloverID string
+	openUntil      time.Time
+}
+
+func (g *stageGate) isOpenFor(r *Rollover, now time.Time) bool {
+	return g.openRolloverID == r.ID && now.Before(g.openUntil)
+}
+
+// computeEvidenceLifetime returns how long evidence describes the present.
+func (m *Machine) computeEvidenceLifetime() time.Duration {
+	return min(maxEvidenceDelay, time.Duration(m.Policy.Cycle)/2)
+}
+
 // ListGates returns the queries whose evidence the machine waits for, and starts the first probe round
 // of each key that has begun to drain.
 func (m *Machine) ListGates(now time.Time) []api.GateQuery {
@@ -38,7 +59,8 @@ func (m *Machine) ListGates(now time.Time) []api.GateQuery {
 }
 
 func (m *Machine) buildStageQuery(standby *Key, now time.Time) api.GateQuery {
-	query := api.GateQuery{Router: m.routerName, Position: standby.Position, NeedsKnownExtent: now.Before(m.computeStageDeadline(standby))}
+	query := api.GateQuery{Router: m.routerName, Position: standby.Position}
+	query.NeedsKnownExtent = now.Before(m.computeStageDeadline(standby, now))
 	switch r := m.findRolloverInPhase(api.PhaseStage); {
 	case r == nil:
 	case !m.awaitsWholeIsland(r):
@@ -94,9 +116,26 @@ func (r *Rollover) storeEvidence(evidence api.GateEvidence, now time.Time) {
 	r.NonReportingCount = evidence.NonReportingCount
 }
 
-// computeStageDeadline returns the time from which any view that lacks key is stale.
-func (m *Machine) computeStageDeadline(key *Key) time.Time {
-	return key.AcknowledgedAt.Add(m.Policy.Cycle.FreshnessLimit())
+// computeStageDeadline returns when key has been in a serving repository for two cycles, so that any view that lacks it is stale.
+func (m *Machine) computeStageDeadline(key *Key, now time.Time) time.Time {
+	deadline := key.AcknowledgedAt.Add(m.Policy.Cycle.FreshnessLimit())
+	if !key.StagedAt.IsZero() {
+		return deadline
+	}
+	return deadline.Add(key.stage.outageDuration + max(now.Sub(m.computeOutageStart(key)), 0))
+}
+
+// computeOutageStart returns from when the lack of evidence for key counts as an outage of the repository. The driver
+// polls far more often. The time before this process's first evidence is unknown, and counts too.
+func (m *Machine) computeOutageStart(key *Key) time.Time {
+	return clock.SelectLater(key.AcknowledgedAt, key.stage.observedAt).Add(time.Duration(m.Policy.Cycle) / 4)
+}
+
+// recordStageTimeout sets the StagedAt of a standby whose wait has ended without an open gate.
+func (m *Machine) recordStageTimeout(now time.Time) {
+	if key := m.findKeyInState(api.KeyStandby); key != nil && m.isStaged(key, now) {
+		key.StagedAt = cmp.Or(key.StagedAt, now)
+	}
 }
 
 // computeViewExpiry returns the time from which any view that lacks key has lost this CA's keys with their manifest.
@@ -110,23 +149,22 @@ func (m *Machine) computePurgeDeadline(r *Rollover) time.Time {
 }
 
 func (m *Machine) isStaged(key *Key, now time.Time) bool {
-	return key.IsAcknowledged() && (!key.StagedAt.IsZero() || !now.Before(m.computeStageDeadline(key)))
+	return key.IsAcknowledged() && (!key.StagedAt.IsZero() || !now.Before(m.computeStageDeadline(key, now)))
 }
 
+// isStageGateOpen relies on an earlier opening only for an urgent key, which must not need the repository.
 func (m *Machine) isStageGateOpen(r *Rollover, standby *Key, now time.Time) bool {
-	// A scheduled rollover confirms recent evidence: a router that was skipped may be back.
-	isUrgent := r.Actor == ActorRecovery && !m.awaitsWholeIsland(r) || !r.StageDeadline.IsZero()
-	return isUrgent && m.isStaged(standby, now) || r.stagedPosition == standby.Position ||
-		!now.Before(m.computeStageGateDeadline(r, standby))
+	return !r.StageDeadline.IsZero() && m.isStaged(standby, now) || standby.stage.isOpenFor(r, now) ||
+		!now.Before(m.computeStageGateDeadline(r, standby, now))
 }
 
 // computeStageGateDeadline returns when r's stage gate opens without evidence.
-func (m *Machine) computeStageGateDeadline(r *Rollover, standby *Key) time.Time {
-	if !m.awaitsWholeIsland(r) {
-		return cmp.Or(r.StageDeadline, m.computeStageDeadline(standby))
+func (m *Machine) computeStageGateDeadline(r *Rollover, standby *Key, now time.Time) time.Time {
+	deadline := cmp.Or(r.StageDeadline, m.computeStageDeadline(standby, now))
+	if m.awaitsWholeIsland(r) { // Evidence gets time to arrive even for an old standby.
+		deadline = clock.SelectLater(m.computeStageOverride(standby.AcknowledgedAt), r.PhaseStartedAt.Add(m.Policy.Cycle.PollInterval()))
 	}
-	// Evidence gets time to arrive even for an old standby.
-	return clock.SelectLater(m.computeStageOverride(standby.AcknowledgedAt), r.PhaseStartedAt.Add(m.Policy.Cycle.PollInterval()))
+	return clock.SelectEarliestSet(deadline, m.computeLatestSwitchTime(r, standby))
 }
 
 // computeStageOverride returns until when the routers that lack a key of publishedAt hold a scheduled switch.
@@ -160,9 +198,10 @@ func (m *Machine) needsStageEvidence(key *Key, now time.Time) bool {
 }
 
 func (m *Machine) applyStageEvidence(key *Key, query api.GateQuery, evidence api.GateEvidence, now time.Time) {
-	if evidence.BlockingRouterCount == 0 && !evidence.IsMajoritySilent() {
-		m.confirmedPosition = key.Position
-	}
+	gate := &key.stage
+	gate.outageDuration += max(now.Sub(m.computeOutageStart(key)), 0)
+	gate.observedAt = now
+	gate.isConfirmed = gate.isConfirmed || evidence.BlockingRouterCount == 0 && !evidence.IsMajoritySilent()
 	isOpen := evidence.IsOpen(query)
 	if isOpen && key.StagedAt.IsZero() {
 		key.StagedAt = now
@@ -170,7 +209,7 @@ func (m *Machine) applyStageEvidence(key *Key, query api.GateQuery, evidence api
 	if r := m.findRolloverInPhase(api.PhaseStage); r != nil {
 		r.storeEvidence(evidence, now)
 		if isOpen {
-			r.stagedPosition = key.Position
+			gate.openRolloverID, gate.openUntil = r.ID, now.Add(m.computeEvidenceLifetime())
 		}
 	}
 }

@@ -80,11 +80,13 @@ func (m *Machine) ApplyLedger(l *Ledger, now time.Time) {
 // resumeEmergencies queues an emergency that only the ledger has, unless its key is revoked or another emergency will revoke it.
 func (m *Machine) resumeEmergencies(l *Ledger, now time.Time) {
 	for _, emergency := range l.openEmergencies[m.routerName] {
-		if m.findRollover(emergency.ID) != nil || m.isRevokingExpedited() || !m.isEmergencyNeeded(emergency) {
+		if m.findRollover(emergency.ID) != nil || m.willRevokeExpedited(emergency.SKI) || !m.isEmergencyNeeded(emergency) {
 			continue
 		}
 		if order := l.findOrder(emergency.ID); order != nil {
-			m.queueOrderedEmergency(l, order, now)
+			if !m.isRevokingExpedited() {
+				m.queueOrderedEmergency(l, order, now)
+			}
 			continue
 		}
 		r := m.queueRecordedEmergency(l, emergency)
@@ -112,10 +114,16 @@ func (m *Machine) resumePurges(l *Ledger, now time.Time) {
 	}
 }
 
+func describeRecordedEmergency(emergency ledger.Emergency) *Rollover {
+	request := emergency.Request
+	r := newRollover(emergency.ID, emergency.Router, request.Actor, request.At)
+	r.Emergency, r.Justification = true, api.Justification{Reason: request.Reason, SuspectedAt: request.SuspectedAt}
+	return r
+}
+
 func (m *Machine) queueRecordedEmergency(l *Ledger, emergency ledger.Emergency) *Rollover {
-	r := m.queueRollover(emergency.Request.Actor, emergency.Request.At)
-	r.ID, r.Emergency = emergency.ID, true
-	r.Justification = api.Justification{Reason: emergency.Request.Reason, SuspectedAt: emergency.Request.SuspectedAt}
+	r := describeRecordedEmergency(emergency)
+	m.Rollovers = append(m.Rollovers, r)
 	position := l.FindRequest(l.Member, ledger.KindQuarantined, r.ID)
 	r.Quarantine = position != 0 && position == l.GetRouter(l.Member, m.routerName).Quarantine.Position
 	return r
@@ -239,7 +247,7 @@ func (m *Machine) listEmergencyEntries(l *Ledger) (entries []ledger.Entry) {
 			continue
 		}
 		request, finish := DescribeEmergency(r.Rollover, m.Policy.ASN)
-		if key := m.findReplacedKey(true); key != nil && r.Phase == api.PhaseQueued {
+		if key := m.findReplacedKey(r); key != nil && r.Phase == api.PhaseQueued {
 			request.SKI = key.SKI
 		}
 		// The router may have switched while the request was at another CA.

@@ -37,6 +37,8 @@ type Policy struct {
 	HistoryLimit int
 	// External means that the router generates its keys, and that ConfirmSwitch replaces ObserveRouter.
 	External bool
+	// HasStandardView means that the router has only standard caches, so no gate can tell that it has stopped.
+	HasStandardView bool
 	// HasStopCommand means that the driver calls ObserveStopCommand for the result of ListStoppedKeys.
 	HasStopCommand bool
 	// Frozen keeps the schedule from starting rollovers, except ahead of a certificate's expiry.
@@ -56,8 +58,8 @@ type Machine struct {
 	recovered   bool
 	recoveredAt time.Time
 	contact     routerContact
-	// confirmedPosition is that of the last standby whose stage gate had no blocking router.
-	confirmedPosition model.Position
+	// startedAt is the time of the first Advance.
+	startedAt time.Time
 	// hasIssueFailed means that the last attempt to create a standby failed.
 	hasIssueFailed    bool
 	stopAttemptedSKIs []model.SKI
@@ -114,10 +116,14 @@ func (m *Machine) RequestRollover(request api.RolloverRequest, actor string, now
 
 func isUnfinished(r *Rollover) bool { return !r.IsFinished() }
 
-func (m *Machine) queueRollover(actor string, now time.Time) *Rollover {
-	r := &Rollover{PhaseStartedAt: now, Rollover: api.Rollover{
-		ID: fmt.Sprintf("%016x", m.generateID()), Router: m.routerName, Actor: actor, Phase: api.PhaseQueued, RequestedAt: now, StartedAt: now,
+func newRollover(id, routerName, actor string, now time.Time) *Rollover {
+	return &Rollover{PhaseStartedAt: now, Rollover: api.Rollover{
+		ID: id, Router: routerName, Actor: actor, Phase: api.PhaseQueued, RequestedAt: now, StartedAt: now,
 	}}
+}
+
+func (m *Machine) queueRollover(actor string, now time.Time) *Rollover {
+	r := newRollover(fmt.Sprintf("%016x", m.generateID()), m.routerName, actor, now)
 	m.Rollovers = append(m.Rollovers, r)
 	return r
 }
@@ -210,7 +216,7 @@ func (m *Machine) AcknowledgeKey(ski model.SKI, revoked bool, position model.Pos
 	}
 	key.Position = position
 	key.AcknowledgedAt = now
-	key.StagedAt = time.Time{}
+	key.StagedAt, key.stage = time.Time{}, stageGate{}
 	if !revoked {
 		key.PublishedAt = cmp.Or(key.PublishedAt, now)
 		for _, r := range m.Rollovers {
@@ -233,8 +239,12 @@ func (m *Machine) AcknowledgeKey(ski model.SKI, revoked bool, position model.Pos
 
 // Advance makes every transition that the inputs so far and the time allow.
 func (m *Machine) Advance(now time.Time) {
+	m.startedAt = cmp.Or(m.startedAt, now)
 	if m.Policy.External {
 		m.assumeExternalStatus(now)
+	}
+	if m.recovered {
+		m.recordStageTimeout(now)
 	}
 	// The router's answer decides which keys are exposed, unless all are revoked in any case.
 	if !m.recovered || !m.contact.attempted && m.mayHoldKey() && !m.hasQueuedQuarantine() {
@@ -242,6 +252,7 @@ func (m *Machine) Advance(now time.Time) {
 	}
 	m.discardUnusableKeys(now)
 	m.repeatLostEmergency(now)
+	m.applyOrderDeadlines()
 	for changed := true; changed; {
 		changed = false
 		for _, r := range m.Rollovers {

@@ -9,9 +9,9 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// An ordered emergency carries out a ledger.Order for one router. It differs from an expedited one, which an operator requests
-// for that router, in two ways. Only the order's deadline makes it revoke a key that routes depend on. And since every
-// router has one at once, its gates take the batched path of scheduled rollovers, which an expedited emergency overtakes.
+// An ordered emergency carries out a ledger.Order for one router. It has the gates, waits and batching of a scheduled rollover, and
+// retires only its CompromisedSKIs. Their Retirement.Deadline is all that ends a gate early. An expedited emergency, which an
+// operator requests for that router, overtakes it. See journal/order-gates.md.
 
 func (r *Rollover) isOrdered() bool { return r.Order != "" }
 
@@ -34,33 +34,38 @@ func (m *Machine) applyOrders(l *Ledger, now time.Time) {
 		return
 	}
 	for _, order := range l.ListOrders() {
-		isCovered := func(key *Key) bool {
-			if !key.isUnrevoked() {
-				return false
-			}
-			recorded, _ := l.GetKey(l.Member, key.SKI)
-			return l.CoversKey(&order, &recorded) || l.isIssuedBefore(key, &order)
-		}
+		isCovered := func(key *Key) bool { return l.isKeyCovered(key, &order) }
 		if !slices.ContainsFunc(m.Keys, isCovered) {
 			continue
 		}
 		standby := m.findKeyInState(api.KeyStandby)
-		switch id := order.FormatEmergencyID(m.routerName); {
+		id := order.FormatEmergencyID(m.routerName)
+		switch r := m.findRollover(id); {
 		case m.Replacements.IsSuspended: // A rollover would end the suspension. The other keys are draining.
 			if standby != nil && isCovered(standby) {
 				m.RevokeKey(standby, describeOrder(&order), now)
 			}
-		case m.findRollover(id) == nil && !l.HasRequest(ledger.KindEmergencyFinished, id):
+		case r == nil && !l.HasRequest(ledger.KindEmergencyFinished, id):
 			m.queueOrderedEmergency(l, &order, now)
+		case r != nil && r.isInPhase(api.PhaseQueued, api.PhasePublish, api.PhaseStage): // A read-back can find more keys.
+			m.addOrderedKeys(r, func(key *Key) bool { return key.isRetired() && isCovered(key) })
 		}
 	}
 }
 
-// isIssuedBefore reports whether key is older than order. The ledger lacks such a key while its publication is delayed.
-// The certificate's time is rounded down to a second.
-func (l *Ledger) isIssuedBefore(key *Key, order *ledger.Order) bool {
-	latestIssueTime := key.ExpiresAt.Add(time.Second - CertificateLifetime + l.ClockOffset)
-	return order.IncludesMember(l.Member) && !key.ExpiresAt.IsZero() && latestIssueTime.Before(order.Request.At)
+// isKeyCovered reports whether key is unrevoked and older than order. The ledger lacks such a key while its publication is delayed.
+func (l *Ledger) isKeyCovered(key *Key, order *ledger.Order) bool {
+	if !key.isUnrevoked() {
+		return false
+	}
+	recorded, _ := l.GetKey(l.Member, key.SKI)
+	return l.CoversKey(order, &recorded) ||
+		order.IncludesMember(l.Member) && !key.ExpiresAt.IsZero() && l.computeIssueTime(key).Add(time.Second).Before(order.Request.At)
+}
+
+// computeIssueTime returns the repository's time at the issue of key, which the certificate rounds down to a second.
+func (l *Ledger) computeIssueTime(key *Key) time.Time {
+	return key.ExpiresAt.Add(l.ClockOffset - CertificateLifetime)
 }
 
 func describeOrder(order *ledger.Order) Cause {
@@ -75,10 +80,82 @@ func (m *Machine) queueOrderedEmergency(l *Ledger, order *ledger.Order, now time
 	r := m.queueRollover(cause.Actor, now)
 	r.ID, r.Order = order.FormatEmergencyID(m.routerName), order.ID
 	r.Emergency, r.AllKeys, r.Justification = true, true, cause.Justification
-	r.CompromisedSKIs = m.listCompromisedKeys()
 	// If the repository has missed the deadline too, a late CA takes as long as an expedited emergency may.
 	r.OrderDeadline = clock.SelectLater(order.Deadline.Add(-l.ClockOffset),
 		now.Add(cycle.EmergencyStageTimeout()+cycle.EmergencyDrainTimeout()))
+	m.addOrderedKeys(r, func(key *Key) bool {
+		// The ledger may still decide either way on an unpublished key from the order's second.
+		isUndecided := key.isUnrevoked() && key.PublishedAt.IsZero() && !l.computeIssueTime(key).After(order.Request.At)
+		return isUndecided || l.isKeyCovered(key, order)
+	})
+}
+
+// addOrderedKeys makes r retire the keys that isCovered accepts.
+func (m *Machine) addOrderedKeys(r *Rollover, isCovered func(*Key) bool) {
+	for _, key := range m.Keys {
+		if isCovered(key) && !r.mayRetireKey(key) {
+			r.CompromisedSKIs = append(slices.Clip(r.CompromisedSKIs), key.SKI)
+		}
+	}
+}
+
+// mayRetireKey is false for a key that r's order does not cover.
+func (r *Rollover) mayRetireKey(key *Key) bool {
+	return !r.isOrdered() || slices.Contains(r.CompromisedSKIs, key.SKI)
+}
+
+// applyOrderDeadlines gives each key the deadline of its orders, which then bounds the gates of any rollover that replaces or drains it.
+func (m *Machine) applyOrderDeadlines() {
+	for _, r := range m.Rollovers {
+		for _, ski := range r.CompromisedSKIs {
+			if key := m.FindKey(ski); r.isOrdered() && key != nil {
+				key.tightenRetirement(Retirement{RetirementEmergency, r.OrderDeadline})
+			}
+		}
+	}
+}
+
+// startOrderedEmergency needs no switch if the active key is newer than the order.
+func (m *Machine) startOrderedEmergency(r *Rollover, now time.Time) {
+	if active := m.findKeyInState(api.KeyActive); active == nil || r.mayRetireKey(active) {
+		m.startEmergency(r, now)
+		return
+	}
+	m.discardStandby(r, now)
+	r.StartedAt = now
+	m.startDrain(r, r.CompromisedSKIs, now)
+}
+
+// computeLatestSwitchTime returns when r must leave the stage for a key's deadline, or zero if there is none.
+// The switch then precedes the signing stop, after which the router would send its routes unsigned.
+func (m *Machine) computeLatestSwitchTime(r *Rollover, standby *Key) time.Time {
+	cycle, deadline := m.Policy.Cycle, r.OrderDeadline
+	if key := m.findDeliveredKey(); key != nil && key.isUnrevoked() {
+		deadline = clock.SelectEarliestSet(deadline, key.Retirement.Deadline)
+	}
+	if deadline.IsZero() {
+		return deadline
+	}
+	latest := cycle.ComputeSigningStop(deadline).Add(-cycle.EmergencyStageTimeout())
+	return clock.SelectLater(latest, standby.AcknowledgedAt.Add(cycle.EmergencyStageTimeout()))
+}
+
+// needsFullEvidence reports whether only the confirmation of every router, or an order's deadline, ends r's drain of key.
+// A scheduled drain can skip a router, because its routes stay in use as retired ones. An order's revocation would end them.
+func (m *Machine) needsFullEvidence(r *Rollover, key *Key) bool {
+	return (r.isOrdered() || !r.Emergency && !key.Retirement.Deadline.IsZero()) && !m.allowsDrainFallback(key)
+}
+
+// hasFullEvidence reports whether a drain gate without blocking routers has skipped only exempt ones, and covers a signer that may use key.
+func (m *Machine) hasFullEvidence(r *Rollover, evidence api.GateEvidence) bool {
+	isAwaited := func(router api.BlockingRouter) bool { return router.Cause != api.CauseExempt }
+	return evidence.SkippedCount == len(evidence.Skipped) && !slices.ContainsFunc(evidence.Skipped, isAwaited) &&
+		(!m.Policy.HasStandardView || !m.hasMissedSwitch(r))
+}
+
+// hasMissedSwitch reports whether r drains without a switch, and the router has not reported a later key since.
+func (m *Machine) hasMissedSwitch(r *Rollover) bool {
+	return r.SwitchResult == api.SwitchUnreachable && (m.DeliveredSKI.IsZero() || slices.Contains(r.RetiringSKIs, m.DeliveredSKI))
 }
 
 // findOrder returns the order to which the emergency with the given ID belongs, or nil.
@@ -90,9 +167,7 @@ func (l *Ledger) findOrder(emergencyID string) *ledger.Order {
 	return nil
 }
 
-// signsWithOrderedKey reports whether an ordered emergency drains the router's key without a switch, because the router did not answer.
-func (m *Machine) signsWithOrderedKey() bool {
-	return slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool {
-		return r.isOrdered() && r.Phase == api.PhaseDrain && slices.Contains(r.RetiringSKIs, m.DeliveredSKI)
-	})
+// awaitsOnlyNonReporting reports whether every router that reports has confirmed the ordered drain r.
+func (r *Rollover) awaitsOnlyNonReporting() bool {
+	return r.isOrdered() && r.evidence.Quiescent && r.evidence.BlockingRouterCount == 0
 }

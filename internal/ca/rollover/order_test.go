@@ -25,9 +25,13 @@ type orderHarness struct {
 
 // newOrderHarness returns a harness whose ledger has an order that the machine has not seen.
 func newOrderHarness(t *testing.T) *orderHarness {
-	h := &orderHarness{harness: newHarness(t), recorded: &ledger.State{}}
+	return addOrder(newHarness(t), testPolicy.Cycle.DefaultOrderDuration())
+}
+
+func addOrder(base *harness, duration time.Duration) *orderHarness {
+	h := &orderHarness{harness: base, recorded: &ledger.State{}}
 	h.recordEntries()
-	h.oldSKI, h.deadline = h.router.SigningSKI, h.now.Add(h.Policy.Cycle.DefaultOrderDuration())
+	h.oldSKI, h.deadline = h.DeliveredSKI, h.now.Add(duration)
 	h.recorded = h.recorded.ApplyEntries(
 		ledger.Entry{Kind: ledger.KindReplacementOrdered, ID: "order", Time: h.now, ExpiresAt: h.deadline, Actor: "federation"})
 	return h
@@ -49,6 +53,8 @@ func (h *orderHarness) followLedger() {
 func (h *orderHarness) runUntil(end time.Time) {
 	h.runFor(end.Sub(h.now), h.Policy.Cycle.PollInterval())
 }
+
+func (h *orderHarness) getLatestSwitchTime() time.Time { return h.deadline.Add(-testCycle * 6 / 10) }
 
 func TestOrderReplacesBothKeysOnce(t *testing.T) {
 	h := newOrderHarness(t)
@@ -91,7 +97,7 @@ func TestOrderEndsASwitchAtItsDeadlineDuringACallToTheRouter(t *testing.T) {
 	h.followLedger()
 	h.unreachable = true
 	h.runUntil(h.deadline.Add(-time.Second))
-	h.checkPhase(orderedID, api.PhaseSwitch)
+	h.checkPublished(h.oldSKI, true)
 	h.now = h.deadline
 	h.Advance(h.now)
 	h.checkPhase(orderedID, api.PhaseRevoke)
@@ -112,7 +118,9 @@ func TestRouterThatAnswersDuringAnOrderedDrainGetsAKeyBeforeTheRevocation(t *tes
 	h.runFor(2*maxContactTimeout, time.Second)
 	h.checkPhase(orderedID, api.PhaseDrain)
 	h.unreachable, h.blockedPhase = false, api.PhaseStage // A router of the island lacks the key, which must not hold it until the deadline.
-	h.runFor(2*h.Policy.Cycle.EmergencyStageTimeout(), time.Second)
+	h.runUntil(h.getLatestSwitchTime().Add(-time.Second))
+	require.Equal(t, h.oldSKI, h.router.SigningSKI)
+	h.runUntil(h.getLatestSwitchTime().Add(time.Second))
 	assert.Equal(t, api.DrainComplete, h.GetRollover(orderedID, h.now).DrainResult)
 	h.checkPublished(h.oldSKI, false)
 	h.checkPublished(h.router.SigningSKI, true)

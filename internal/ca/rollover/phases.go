@@ -42,6 +42,8 @@ func (m *Machine) advanceQueued(r *Rollover, now time.Time) {
 		m.finishRollover(r, api.PhasePreempted, now)
 	case m.isQuarantineBinding, m.Quarantined && !r.Durable:
 		// A successor that found the quarantine in the record, but not this request, would revoke the new key.
+	case r.isOrdered() && m.contact.attempted:
+		m.startOrderedEmergency(r, now)
 	case r.Emergency && m.contact.attempted:
 		m.startEmergency(r, now)
 	case m.contact.observed && !m.HasPendingSwitch() && !m.awaitsEarlierRevocation(now):
@@ -62,7 +64,7 @@ func (m *Machine) HasPendingSwitch() bool {
 }
 
 func (m *Machine) startRollover(r *Rollover, now time.Time) {
-	if key := m.findReplacedKey(r.Emergency); key != nil {
+	if key := m.findReplacedKey(r); key != nil {
 		r.OldSKI = key.SKI
 	}
 	if r.Actor != ActorRecovery {
@@ -72,8 +74,16 @@ func (m *Machine) startRollover(r *Rollover, now time.Time) {
 	r.StartedAt = now
 	r.enterPhase(api.PhasePublish, now)
 	m.recordRolloverEvent(api.EventRolloverStarted, r, r.OldSKI, now)
+	m.discardStandby(r, now)
+}
+
+func (m *Machine) discardStandby(r *Rollover, now time.Time) {
 	request := api.RolloverRequest{Emergency: r.Emergency, AllKeys: r.AllKeys, Quarantine: r.Quarantine}
-	if standby := m.findKeyInState(api.KeyStandby); standby != nil && discardsStandby(request, standby) {
+	switch standby := m.findKeyInState(api.KeyStandby); {
+	case standby == nil || !discardsStandby(request, standby) || !r.mayRetireKey(standby):
+	case r.isOrdered() && standby.External: // The router may already sign with it.
+		standby.enterState(api.KeyExposed)
+	default:
 		m.RevokeKey(standby, r.getCause(), now)
 	}
 }
@@ -99,13 +109,13 @@ func (m *Machine) advanceStage(r *Rollover, now time.Time) {
 	}
 	r.NewSKI = standby.SKI
 	r.PublicationAcknowledgedAt = clock.SelectLater(r.StartedAt, standby.AcknowledgedAt)
-	if r.Emergency || m.needsUrgentKey() {
+	if r.isExpedited() || m.needsUrgentKey() {
 		r.StageDeadline = cmp.Or(r.StageDeadline, standby.AcknowledgedAt.Add(m.Policy.Cycle.EmergencyStageTimeout()))
 	}
 	if r.Phase == api.PhasePublish {
 		r.enterPhase(api.PhaseStage, now)
 	} else if m.isStageGateOpen(r, standby, now) && m.maySwitchTo(r, standby) {
-		if m.awaitsWholeIsland(r) && r.stagedPosition != standby.Position {
+		if m.awaitsWholeIsland(r) && !standby.stage.isOpenFor(r, now) {
 			r.Overridden = true
 			m.recordRolloverEvent(api.EventGateOverridden, r, standby.SKI, now)
 		}
@@ -119,6 +129,9 @@ func (m *Machine) maySwitchTo(r *Rollover, standby *Key) bool {
 }
 
 func (m *Machine) startSwitch(r *Rollover, standby *Key, now time.Time) {
+	if active := m.findKeyInState(api.KeyActive); active != nil {
+		active.enterState(api.KeyDraining)
+	}
 	m.retireKeys(r)
 	standby.enterState(api.KeyActive)
 	standby.SwitchStartedAt = now
@@ -150,31 +163,36 @@ func (m *Machine) abortSwitch(r *Rollover, now time.Time) bool {
 		m.finishRollover(r, api.PhasePreempted, now)
 		return true
 	}
-	if key := m.findSwitchingKey(); key != nil && key.External {
-		key.enterState(api.KeyStandby) // A recovery rollover offers it again.
+	offered := m.findSwitchingKey()
+	if offered != nil && offered.External {
+		offered.enterState(api.KeyStandby) // A recovery rollover offers it again.
+	}
+	r.NewSKI = model.SKI{}
+	r.StageSeconds = now.Sub(r.StartedAt).Seconds()
+	if r.isOrdered() {
+		if offered != nil { // It stays active, because the router may sign with it. Otherwise replaceLostKey follows.
+			offered.PrivateKey = nil
+		}
+		m.retireKeys(r)
+		r.enterPhase(api.PhaseDrain, now) // The drain tells a stopped router from one that only its CA cannot reach.
+		return true
 	}
 	m.exposeUnknownKeys()
 	m.exposeUnprovenStandby()
 	m.retireKeys(r)
-	r.NewSKI = model.SKI{}
-	r.StageSeconds = now.Sub(r.StartedAt).Seconds()
-	if r.isOrdered() { // The drain tells a stopped router from one that only its CA cannot reach.
-		r.enterPhase(api.PhaseDrain, now)
-	} else {
-		m.revokeRetiringKeys(r, now)
-	}
+	m.revokeRetiringKeys(r, now)
 	return true
 }
 
-// retireKeys assigns to r every key, other than the standby, whose revocation is not yet acknowledged.
+// retireKeys assigns to r every key, other than the standby, that it may retire and whose revocation is not yet acknowledged.
 func (m *Machine) retireKeys(r *Rollover) {
 	r.RetiringSKIs = nil
 	for _, key := range m.Keys {
-		if key.State == api.KeyActive {
-			key.enterState(api.KeyDraining)
-		}
-		if key.State != api.KeyStandby && !key.isRevocationAcknowledged() {
+		if key.State != api.KeyStandby && !key.isRevocationAcknowledged() && r.mayRetireKey(key) {
 			r.RetiringSKIs = append(r.RetiringSKIs, key.SKI)
+			if key.State == api.KeyActive {
+				key.enterState(api.KeyDraining)
+			}
 		}
 	}
 }
@@ -272,6 +290,8 @@ func (m *Machine) advanceDrain(r *Rollover, now time.Time) {
 			return
 		}
 		r.recordDrainEnd(result, r.evidence, now)
+	} else if r.DrainResult == "" && r.awaitsOnlyNonReporting() { // The repository was first at the deadline.
+		r.recordDrainEnd(api.DrainUnconfirmed, r.evidence, now)
 	} else if r.DrainResult == "" && len(r.RetiringSKIs) > 0 {
 		r.recordDrainEnd(api.DrainInterrupted, r.evidence, now)
 	}

@@ -68,7 +68,7 @@ func (s *State) copyKeyForRecord(key *Key) *Key {
 	key.PrivateKey, key.PublicKey, key.Certificate = nil, nil, nil
 	key.historyKnown, key.isUsedUnderNewName, key.isOfRenamedRouter = false, false, false
 	key.isUndelivered = false
-	key.drain = drainGate{}
+	key.stage, key.drain = stageGate{}, drainGate{}
 	return key
 }
 

@@ -23,7 +23,7 @@ func (m *Machine) exposeUnprovenStandby() {
 // the revocations of r, so r has needed no leader for them, and the next key is published.
 func (m *Machine) queueSuccessorEmergency(r *Rollover, now time.Time) {
 	key := m.FindKey(r.NewSKI)
-	if !r.Emergency || key == nil || !key.MayBeExposed || !key.isUnrevoked() {
+	if !r.isExpedited() || key == nil || !key.MayBeExposed || !key.isUnrevoked() {
 		return
 	}
 	replacesKey := func(other *Rollover) bool { return other != r && slices.Contains(other.CompromisedSKIs, key.SKI) }

@@ -58,7 +58,6 @@ func (m *Machine) isSignerNotStopped(r *Rollover) bool {
 
 // needsUrgentKey reports whether an external router was last switched to a key that is now revoked.
 // Its routes are invalid or unsigned until the next switch, so that key is staged as in an emergency.
-// So is the key of a router that has missed the switch of an ordered emergency.
 func (m *Machine) needsUrgentKey() bool {
-	return m.Policy.External && slices.Contains(m.ListStoppedKeys(), m.DeliveredSKI) || m.signsWithOrderedKey()
+	return m.Policy.External && slices.Contains(m.ListStoppedKeys(), m.DeliveredSKI)
 }

@@ -1,9 +1,11 @@
 package rollover
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -103,12 +105,15 @@ func (m *Machine) startCleanup(actor string, now time.Time) bool {
 	if len(skis) == 0 {
 		return false
 	}
-	r := m.queueRollover(actor, now)
-	r.OldSKI = skis[0]
-	r.RetiringSKIs = skis
+	m.startDrain(m.queueRollover(actor, now), skis, now)
+	return true
+}
+
+// startDrain starts r without a switch.
+func (m *Machine) startDrain(r *Rollover, skis []model.SKI, now time.Time) {
+	r.OldSKI, r.RetiringSKIs = cmp.Or(skis...), skis
 	r.enterPhase(api.PhaseDrain, now)
 	m.recordRolloverEvent(api.EventRolloverStarted, r, r.OldSKI, now)
-	return true
 }
 
 // ComputeDeadline returns the next time, no later than limit, at which Advance or ListGates
@@ -121,15 +126,27 @@ func (m *Machine) ComputeDeadline(now, limit time.Time) time.Time {
 	}
 	considerTime(m.computeReplacementTime())
 	considerTime(m.lostEmergencyDeadline)
+	if !m.recovered { // For an emergency that only the ledger has.
+		considerTime(now.Add(m.Policy.Cycle.PollInterval()))
+	}
 	considerTime(m.computeStandbyTime())
 	for _, key := range m.Keys {
 		switch key.State {
 		case api.KeyActive:
 			considerTime(m.computeDueTime(key))
 		case api.KeyStandby:
-			considerTime(m.computeStageDeadline(key))
+			if outageStart := m.computeOutageStart(key); !key.StagedAt.IsZero() {
+				considerTime(m.computeStageDeadline(key, now))
+			} else if now.Before(outageStart) { // The wait stands still during an outage, which only evidence ends.
+				considerTime(clock.SelectEarlier(m.computeStageDeadline(key, now), outageStart))
+			}
 			if r := m.findRolloverInPhase(api.PhaseStage); r != nil {
-				considerTime(m.computeStageGateDeadline(r, key))
+				considerTime(r.StageDeadline)
+				considerTime(m.computeLatestSwitchTime(r, key))
+				if m.awaitsWholeIsland(r) {
+					considerTime(m.computeStageGateDeadline(r, key, now))
+				}
+				considerTime(key.stage.openUntil)
 				considerTime(m.computeViewExpiry(key))
 			}
 			considerTime(key.ExpiresAt.Add(-standbyExpiryMargin))
@@ -137,6 +154,8 @@ func (m *Machine) ComputeDeadline(now, limit time.Time) time.Time {
 	}
 	for _, r := range m.Rollovers {
 		switch {
+		case !m.recovered:
+			considerTime(m.computeRecoveryDeadline(r))
 		case r.Phase == api.PhasePurge:
 			considerTime(m.computePurgeDeadline(r))
 		case r.Emergency && r.Phase == api.PhaseDrain:

@@ -135,7 +135,7 @@ func (s *simulation) sendRequest(process *simulatedCA, isBusy *bool, serve func(
 }
 
 func (s *simulation) callRepository(process *simulatedCA, isBusy *bool, serve func() func(*Machine), onFailure func(*Machine)) {
-	if !s.now.Before(process.host.cutOffUntil) {
+	if !s.now.Before(process.host.cutOffUntil) && !s.now.Before(s.repositoryDownUntil) {
 		s.sendRequest(process, isBusy, serve, onFailure)
 	}
 }
@@ -249,9 +249,11 @@ func (s *simulation) callRouter(process *simulatedCA) {
 		ski = key.SKI
 	}
 	stoppedSKIs := process.machine.ListStoppedKeys()
-	s.sendRequest(process, &process.routerBusy, func() func(*Machine) {
+	predecessor, isLate := process.machine.DeliveredSKI, false
+	serve := func() func(*Machine) {
 		status := &s.ownerStatus
-		if process != process.host.process || s.now.Before(s.ownerUnreachableUntil) || process.lease.Compare(status.Lease) < 0 {
+		if process != process.host.process || s.now.Before(s.ownerUnreachableUntil) || process.lease.Compare(status.Lease) < 0 ||
+			isLate && (predecessor != status.DeliveredSKI || slices.Contains(status.StoppedSKIs, ski)) {
 			return nil
 		}
 		status.Lease = process.lease
@@ -275,6 +277,14 @@ func (s *simulation) callRouter(process *simulatedCA) {
 			process.hasSeenRouterKey = process.hasSeenRouterKey || !response.DeliveredSKI.IsZero()
 			machine.ObserveRouter(response, s.now)
 		}
+	}
+	s.sendRequest(process, &process.routerBusy, func() func(*Machine) {
+		if s.hasLateDeliveries && !ski.IsZero() && s.random.IntN(3) == 0 {
+			isLate = true
+			s.disturbDelivery(serve)
+			return nil
+		}
+		return serve()
 	}, func(machine *Machine) { machine.ObserveFailure(s.now) })
 }
 

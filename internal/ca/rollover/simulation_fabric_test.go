@@ -45,6 +45,12 @@ type simulatedRouter struct {
 	details               *api.RouterDetails
 }
 
+func newSimulatedRouter(name string, view *simulatedView) *simulatedRouter {
+	return &simulatedRouter{
+		name: name, view: view, seenCounts: map[model.SKI]int{}, seenAtZero: map[uint64]int{}, details: &api.RouterDetails{},
+	}
+}
+
 func (r *simulatedRouter) addPeer(peer *simulatedRouter) {
 	r.details.PeerIDs = append(r.details.PeerIDs, api.ComputeReporterID(testASN, peer.name))
 	r.details.RelayFlags = append(r.details.RelayFlags, 1)
@@ -52,10 +58,7 @@ func (r *simulatedRouter) addPeer(peer *simulatedRouter) {
 
 func (s *simulation) createFabric() {
 	for index := range 3 + s.random.IntN(4) {
-		router := &simulatedRouter{
-			name: string(rune('a' + index)), view: s.repository,
-			seenCounts: map[model.SKI]int{}, seenAtZero: map[uint64]int{}, details: &api.RouterDetails{},
-		}
+		router := newSimulatedRouter(string(rune('a'+index)), s.repository)
 		for senderIndex, sender := range s.routers {
 			if senderIndex == index-1 || s.random.IntN(3) == 0 {
 				link := &simulatedLink{receiver: router}
@@ -82,7 +85,7 @@ func (s *simulation) resetAggregator() {
 }
 
 func (s *simulation) fetchView(router *simulatedRouter) {
-	if view := s.repository; !s.now.Before(router.cutOffUntil) {
+	if view := s.repository; !s.now.Before(router.cutOffUntil) && !s.now.Before(s.repositoryDownUntil) {
 		s.sendMessage(func() {
 			if view.position.Compare(router.view.position) > 0 {
 				router.view = view

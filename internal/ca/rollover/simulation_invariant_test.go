@@ -89,9 +89,13 @@ func (s *simulation) checkSwitch(machine *Machine) {
 	}
 	s.switchedSKIs[r.NewSKI] = true
 	holdsPublishedKey := s.repository.hasKey(s.ownerStatus.DeliveredSKI) || s.repository.hasKey(s.ownerStatus.SigningSKI)
-	if !r.Emergency && r.Actor != ActorRecovery && holdsPublishedKey && s.repository.hasKey(r.NewSKI) {
+	if s.isOrderSwitchDue(machine) {
+		return
+	}
+	isStrict := r.isOrdered() || !r.Emergency && r.Actor != ActorRecovery
+	if isStrict && holdsPublishedKey && s.repository.hasKey(r.NewSKI) {
 		s.counts[countStrictSwitches]++
-		for _, router := range s.routers {
+		for _, router := range slices.Concat(s.routers, s.foreignRouters) {
 			s.checkInvariant(router.view.hasKey(r.NewSKI), "switch to a key that a view lacks, although the owner has a usable key")
 		}
 	}
@@ -127,7 +131,7 @@ func (s *simulation) checkDelivery(process *simulatedCA, ski model.SKI) {
 // checkDrained checks a scheduled revocation when the lease holder decides on it, and when any process
 // publishes it. A superseded process can decide wrongly, and must not publish that after a later takeover.
 func (s *simulation) checkDrained(ski model.SKI) {
-	for _, router := range s.routers {
+	for _, router := range slices.Concat(s.routers, s.foreignRouters) {
 		s.checkInvariant(s.countDependentRoutes(router, ski) == 0, "revocation of a key that a route depends on")
 	}
 }
@@ -143,7 +147,9 @@ func (s *simulation) checkEvent(process *simulatedCA, event api.KeyEvent) {
 	}
 	switch {
 	case event.Type == api.EventGateOverridden:
-		s.checkInvariant(false, "a gate was overridden")
+		s.checkInvariant(s.isOrderSwitchDue(process.machine), "a gate was overridden")
+	case event.Type == api.EventRevocationRequested && process.machine.FindKey(event.SKI).RevokedBy.IsOrdered && process == s.holder:
+		s.checkOrderedRevocation(process.machine.FindKey(event.SKI))
 	case event.Type == api.EventRolloverStarted && event.Emergency:
 		standby := process.machine.findKeyInState(api.KeyStandby)
 		s.checkInvariant(standby == nil || process.knowsHistory(standby.SKI), "an emergency kept a standby of unknown history")

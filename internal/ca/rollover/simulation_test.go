@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/report"
@@ -155,6 +156,11 @@ type simulation struct {
 	roaFaultUntil  time.Time
 	// ledger is nil in a schedule that tests the recovery from the record alone.
 	ledger *simulatedLedger
+	// order is nil before an order, and in most schedules. foreignRouters cannot report, and are not in routers.
+	order               *ledger.Order
+	foreignRouters      []*simulatedRouter
+	hasLateDeliveries   bool
+	repositoryDownUntil time.Time
 
 	deliveredSKIs    []model.SKI
 	switchedSKIs     map[model.SKI]bool

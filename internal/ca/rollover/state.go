@@ -2,7 +2,8 @@
 //
 // A Machine does no I/O and reads no clock. Its driver feeds it inputs, calls Advance, persists
 // its State, and only then acts on its outputs: NeedsKey, State.Keys, GetDelivery, ListStoppedKeys,
-// ListSuspectedKeys, ListGates and UpdateRecord. Outputs describe the desired state, so a lost or repeated action is harmless.
+// ListSuspectedKeys, ListOverdueRevocations, ListGates and UpdateRecord.
+// Outputs describe the desired state, so a lost or repeated action is harmless.
 package rollover
 
 import (
@@ -77,7 +78,7 @@ type Key struct {
 	// the revocation. It is zero while that acknowledgement is outstanding.
 	Position       model.Position `json:"position,omitzero"`
 	AcknowledgedAt time.Time      `json:"acknowledged_at,omitzero"`
-	// StagedAt is when the stage gate was first seen open.
+	// StagedAt is when the stage gate was first seen open, or computeStageDeadline had passed.
 	StagedAt              time.Time `json:"staged_at,omitzero"`
 	RevokedBy             Cause     `json:"revoked_by,omitzero"`
 	RevocationRequestedAt time.Time `json:"revocation_requested_at,omitzero"`
@@ -95,6 +96,7 @@ type Key struct {
 	historyKnown bool
 	// isUndelivered means that no process of this data directory has offered the key to the router.
 	isUndelivered bool
+	stage         stageGate
 	drain         drainGate
 	// isUsedUnderNewName means that the router of another machine signs with the key until its pending switch.
 	isUsedUnderNewName bool
@@ -135,8 +137,8 @@ type Rollover struct {
 	LiftsQuarantine bool   `json:"lifts_quarantine,omitempty"`
 	// FirstRequestedAt is set if the request has waited for this CA, or has moved from another one.
 	FirstRequestedAt time.Time `json:"first_requested_at,omitzero"`
-	// CompromisedSKIs lists the keys that an emergency was requested for. Once they are revoked,
-	// an outdated copy of the request has no effect.
+	// CompromisedSKIs lists the keys that an emergency was requested for, or that its order covers. Once they are
+	// revoked, an outdated copy of the request has no effect.
 	CompromisedSKIs []model.SKI `json:"compromised_skis,omitempty"`
 	// StageDeadline ends the staging of an urgent key. A later emergency that pre-empts it inherits the value.
 	StageDeadline time.Time `json:"stage_deadline,omitzero"`
@@ -155,8 +157,6 @@ type observations struct {
 	// evidence is the latest for the current phase's gate, and arrived at evidenceAt.
 	evidence   api.GateEvidence
 	evidenceAt time.Time
-	// stagedPosition is that of the key for which evidence since the rollover's start has opened the stage gate.
-	stagedPosition model.Position
 	// progressAt is when the drain last made progress, and peakAt when it had the most routes left.
 	progressAt, peakAt time.Time
 	// isUnrecorded means that the rollover is an emergency whose request the ledger lacks.

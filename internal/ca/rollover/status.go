@@ -85,7 +85,7 @@ func (m *Machine) GetStatus(now time.Time) api.RolloverStatus {
 	if key := m.findKeyInState(api.KeyStandby); key != nil && key.IsAcknowledged() {
 		status.StandbySKI = key.SKI
 		status.StandbyStaged = m.isStaged(key, now)
-		status.StandbyConfirmed = status.StandbyStaged || m.confirmedPosition == key.Position
+		status.StandbyConfirmed = status.StandbyStaged || key.stage.isConfirmed
 	}
 	var current, last *Rollover
 	for _, r := range m.Rollovers {

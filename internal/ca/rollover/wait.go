@@ -12,6 +12,8 @@ import (
 // maxEvidenceDelay exceeds the long-poll with which the driver waits for a closed gate's evidence.
 const maxEvidenceDelay = 5 * time.Second
 
+const noLeaseReason = "the CA has not reached the repository since its start"
+
 // wait is why an unfinished rollover stays in its phase. deadline is zero if time alone does not end it.
 type wait struct {
 	cause, reason string
@@ -20,8 +22,10 @@ type wait struct {
 
 func (m *Machine) describeWait(r *Rollover, now time.Time) wait {
 	switch {
+	case !m.recovered && r.isExpedited() && r.Phase != api.PhasePurge:
+		return wait{api.WaitRepository, noLeaseReason + ", so it revokes the key without a switch", m.computeRecoveryDeadline(r)}
 	case !m.recovered:
-		return wait{cause: api.WaitRepository, reason: "the CA has not reached the repository since its start"}
+		return wait{cause: api.WaitRepository, reason: noLeaseReason}
 	case r.Phase == api.PhaseQueued:
 		return m.describeQueueWait(r)
 	case r.Phase == api.PhaseStage:
@@ -84,7 +88,8 @@ func DescribeEnrolment(routerName string) string {
 }
 
 func (m *Machine) describeStageWait(r *Rollover, now time.Time) wait {
-	if standby := m.findKeyInState(api.KeyStandby); standby != nil && !m.isStageGateOpen(r, standby, now) {
+	if standby := m.findKeyInState(api.KeyStandby); standby != nil && !m.isStageGateOpen(r, standby, now) &&
+		(m.contact.reachable || !r.evidence.IsOpen(m.buildStageQuery(standby, now)) || r.evidenceAt.IsZero()) {
 		return m.describeStageGateWait(r, standby, now)
 	}
 	if !r.maySwitch() {
@@ -98,14 +103,14 @@ func (m *Machine) describeStageWait(r *Rollover, now time.Time) wait {
 }
 
 func (m *Machine) describeStageGateWait(r *Rollover, standby *Key, now time.Time) wait {
-	result := m.describeGateWait(r, "confirmed the new key", m.computeStageGateDeadline(r, standby), now)
+	result := m.describeGateWait(r, "confirmed the new key", m.computeStageGateDeadline(r, standby, now), now)
 	switch evidence := r.evidence; {
 	case !m.awaitsWholeIsland(r):
 	case result.cause == api.WaitNonReporting:
-		result.deadline = m.computeStageDeadline(standby)
+		result.deadline = clock.SelectEarlier(result.deadline, m.computeStageDeadline(standby, now))
 	case result.cause == api.WaitBlockingRouters && evidence.BlockingRouterCount > 0 && evidence.SilentCount == evidence.BlockingRouterCount:
 		result.deadline = clock.SelectEarlier(result.deadline, m.computeViewExpiry(standby))
-	case !m.isStalled(r.PhaseStartedAt, now):
+	case !r.Emergency && !m.isStalled(r.PhaseStartedAt, now):
 		result.deadline = time.Time{}
 	}
 	return result
@@ -134,6 +139,9 @@ func (m *Machine) describeDrainWait(r *Rollover, now time.Time) wait {
 	switch {
 	case r.Emergency:
 		result.deadline, _ = m.computeEmergencyDrainDeadline(r)
+		if fixedWaitEnd := m.computeFixedWaitEnd(r); r.isOrdered() && result.cause == api.WaitNonReporting && now.Before(fixedWaitEnd) {
+			result.deadline = clock.SelectEarlier(result.deadline, fixedWaitEnd)
+		}
 	case result.cause == api.WaitNonReporting:
 		result.deadline = m.computeFixedWaitEnd(r)
 	case result.cause == api.WaitBlockingRouters && (r.evidence.DependentCount == 0 || m.isStalled(r.progressAt, now)):
@@ -162,7 +170,7 @@ func (m *Machine) estimateDrainEnd(r *Rollover, key *Key) (end time.Time) {
 // describeGateWait explains r's latest evidence. condition completes "routers have not ...".
 func (m *Machine) describeGateWait(r *Rollover, condition string, deadline, now time.Time) wait {
 	switch evidence := r.evidence; {
-	case r.evidenceAt.IsZero() && now.Sub(r.PhaseStartedAt) < min(maxEvidenceDelay, time.Duration(m.Policy.Cycle)/2):
+	case r.evidenceAt.IsZero() && now.Sub(r.PhaseStartedAt) < m.computeEvidenceLifetime():
 		return wait{cause: api.WaitBlockingRouters, reason: "the routers have not yet " + condition, deadline: deadline}
 	case now.Sub(r.evidenceAt) > time.Duration(m.Policy.Cycle)/2:
 		return wait{api.WaitRepository, "the repository has not sent the routers' reports", deadline}
@@ -178,6 +186,8 @@ func (m *Machine) describeGateWait(r *Rollover, condition string, deadline, now 
 		return wait{api.WaitNonReporting, reason, deadline}
 	case r.Phase == api.PhaseStage:
 		return wait{api.WaitBlockingRouters, "silent routers have not confirmed the new key", deadline}
+	case evidence.SkippedCount > 0 && r.isOrdered() && r.Phase == api.PhaseDrain:
+		return wait{api.WaitBlockingRouters, "silent routers have not " + condition, deadline}
 	}
 	return wait{api.WaitBlockingRouters, "the routers have not answered the confirming wave", deadline}
 }

@@ -101,7 +101,7 @@ func (r *reportingRouter) registerRoutes(mux *httpapi.Mux) {
 	httpapi.HandleJSON(mux, "POST "+api.PathSigningKey, authorities, func(_ *http.Request, a api.KeyActivation) (api.SigningKeyStatus, error) {
 		key, err := signer.ParseKey(a.PrivateKey)
 		if err == nil {
-			err = r.signer.ActivateKey(a.Lease, key, time.Now())
+			err = r.signer.ActivateKey(a, key, time.Now())
 		}
 		return applyKeyChange(err)
 	})

@@ -30,6 +30,14 @@ type KeyActivation struct {
 	Lease Lease `json:"lease,omitzero"`
 	// PrivateKey is a P-256 key in PKCS #8 DER.
 	PrivateKey []byte `json:"private_key"`
+	// Predecessor orders the deliveries under one lease: the router answers 409 if it has received another key since.
+	// A CA up to release 0.4 omits it.
+	Predecessor *KeyPredecessor `json:"predecessor,omitempty"`
+}
+
+// KeyPredecessor is the last SigningKeyStatus.DeliveredSKI that a CA has read, which may be zero.
+type KeyPredecessor struct {
+	SKI model.SKI `json:"ski,omitzero"`
 }
 
 // MaxStoppedKeyCount bounds each list of a SigningKeyStop, and SigningKeyStatus.StoppedSKIs and SuspectedSKIs.

@@ -35,14 +35,18 @@ func appendBounded(list []model.SKI, added model.SKI, limit int) []model.SKI {
 }
 
 // deriveActivation returns the state after the delivery of key, and whether that differs. It requires mutex.
-func (s *Signer) deriveActivation(lease api.Lease, key *Key, now time.Time) (next storedState, isChanged bool, err error) {
-	next = s.state
+func (s *Signer) deriveActivation(activation api.KeyActivation, key *Key, now time.Time) (next storedState, isChanged bool, err error) {
+	next, lease := s.state, activation.Lease
 	isRepeated, hasNewLease := next.getDeliveredSKI() == key.SKI, !next.hasLease(lease)
 	if err := next.acceptLease(lease); err != nil {
 		return next, false, err
 	}
 	if slices.Contains(next.StoppedSKIs, key.SKI) || !isRepeated && slices.Contains(next.History, key.SKI) {
 		return next, false, fmt.Errorf("key %s has been %w on this router", key.SKI, ErrSuperseded)
+	}
+	if predecessor := activation.Predecessor; !isRepeated && predecessor != nil && predecessor.SKI != next.getDeliveredSKI() {
+		return next, false, fmt.Errorf("the delivery of key %s is %w: it follows key %s, but this router's last key is %s",
+			key.SKI, ErrSuperseded, predecessor.SKI, next.getDeliveredSKI())
 	}
 	if !isRepeated {
 		next.keys = s.prependToKeyInUse(key)
@@ -52,13 +56,13 @@ func (s *Signer) deriveActivation(lease api.Lease, key *Key, now time.Time) (nex
 	return next, !isRepeated || hasNewLease, nil
 }
 
-// ActivateKey persists a delivered key and then prefers it. It refuses a key that was replaced or
-// stopped, which a delayed request or a CA restored from a backup could deliver again.
-func (s *Signer) ActivateKey(lease api.Lease, key *Key, now time.Time) error {
+// ActivateKey persists key, the parsed activation.PrivateKey, and then prefers it. It refuses a key that was replaced or stopped,
+// which a CA restored from a backup could deliver again, and a delayed request that another delivery has overtaken.
+func (s *Signer) ActivateKey(activation api.KeyActivation, key *Key, now time.Time) error {
 	s.storeMutex.Lock()
 	defer s.storeMutex.Unlock()
 	s.mutex.Lock()
-	written, isChanged, err := s.deriveActivation(lease, key, now)
+	written, isChanged, err := s.deriveActivation(activation, key, now)
 	s.mutex.Unlock()
 	if !isChanged {
 		return err
@@ -69,7 +73,7 @@ func (s *Signer) ActivateKey(lease api.Lease, key *Key, now time.Time) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// A view, a stop or a newer lease may have changed the state during the write.
-	next, _, err := s.deriveActivation(lease, key, now)
+	next, _, err := s.deriveActivation(activation, key, now)
 	if err == nil {
 		s.isDeliveryUnselected = s.isDeliveryUnselected || s.state.getDeliveredSKI() != key.SKI
 		s.state = next

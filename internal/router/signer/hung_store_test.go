@@ -42,7 +42,7 @@ func TestStopDuringTheWriteOfADeliveryTakesEffectAndIsKept(t *testing.T) {
 			t.Parallel()
 			directory, oldKey, newKey := t.TempDir(), generateKey(t), generateKey(t)
 			signer := openSigner(t, directory)
-			require.NoError(t, signer.ActivateKey(createLease(1), oldKey, testTime))
+			require.NoError(t, signer.ActivateKey(createActivation(1), oldKey, testTime))
 			require.Same(t, oldKey, selectAfter(signer, 0, oldKey).Key)
 			stopped := []model.SKI{oldKey.SKI}
 			if test.stopsNewKey {
@@ -53,7 +53,7 @@ func TestStopDuringTheWriteOfADeliveryTakesEffectAndIsKept(t *testing.T) {
 				signer.RecordSuspectedKeys(stopped)
 				assert.Nil(t, selectAfter(signer, 0, oldKey, newKey).Key)
 			})
-			require.ErrorIs(t, signer.ActivateKey(createLease(1), newKey, testTime), test.expectedError)
+			require.ErrorIs(t, signer.ActivateKey(createActivation(1), newKey, testTime), test.expectedError)
 			require.NoError(t, signer.SaveChanges())
 			for _, signer := range []*Signer{signer, openSigner(t, directory)} {
 				assert.False(t, signer.HoldsKey(oldKey.SKI))
@@ -70,11 +70,11 @@ func TestStopDuringTheWriteOfADeliveryTakesEffectAndIsKept(t *testing.T) {
 func TestActivationTimeFollowsASlowWrite(t *testing.T) {
 	directory, key := t.TempDir(), generateKey(t)
 	signer := openSigner(t, directory)
-	require.NoError(t, signer.ActivateKey(createLease(1), key, testTime))
+	require.NoError(t, signer.ActivateKey(createActivation(1), key, testTime))
 	selectAfter(signer, time.Minute, key)
 	require.NoError(t, signer.SaveChanges())
 	for _, signer := range []*Signer{signer, openSigner(t, directory)} {
-		require.NoError(t, signer.ActivateKey(createLease(2), key, testTime.Add(time.Hour)))
+		require.NoError(t, signer.ActivateKey(createActivation(2), key, testTime.Add(time.Hour)))
 		selectAfter(signer, 2*time.Hour, key)
 		assert.Equal(t, testTime.Add(time.Minute), signer.GetStatus().ActivatedAt)
 	}
@@ -83,9 +83,9 @@ func TestActivationTimeFollowsASlowWrite(t *testing.T) {
 func TestActivationTimeFollowsACrashBeforeTheSwitchIsSaved(t *testing.T) {
 	directory, previousKey, key := t.TempDir(), generateKey(t), generateKey(t)
 	signer := openSigner(t, directory)
-	require.NoError(t, signer.ActivateKey(createLease(1), previousKey, testTime))
+	require.NoError(t, signer.ActivateKey(createActivation(1), previousKey, testTime))
 	selectAfter(signer, 0, previousKey)
-	require.NoError(t, signer.ActivateKey(createLease(1), key, testTime))
+	require.NoError(t, signer.ActivateKey(createActivation(1), key, testTime))
 	restarted := openSigner(t, directory)
 	selectAfter(restarted, time.Minute, key)
 	assert.Equal(t, testTime.Add(time.Minute), restarted.GetStatus().ActivatedAt)

@@ -12,7 +12,7 @@ import (
 func TestKeyThatOnlyARunningCacheRetainsAfterARecoveryDoesNotSign(t *testing.T) {
 	signer := openSigner(t, t.TempDir())
 	key := generateKey(t)
-	require.NoError(t, signer.ActivateKey(createLease(1), key, testTime))
+	require.NoError(t, signer.ActivateKey(createActivation(1), key, testTime))
 	selectKey := func(epoch uint64, degradedASNs ...uint32) *Key {
 		return signer.SelectKey(&view.View{
 			Attested: true, Position: model.Position{Epoch: epoch}, DegradedASNs: degradedASNs,

@@ -62,9 +62,9 @@ func TestRouterThatCannotGetItsNewKeyLeavesTheOldOne(t *testing.T) {
 	newKey := generateKey(t)
 	signer := openSigner(t, directory)
 	timeout := testCycle.RefreshTimeout()
-	require.NoError(t, signer.ActivateKey(createLease(1), oldKey, testTime))
+	require.NoError(t, signer.ActivateKey(createActivation(1), oldKey, testTime))
 	require.Same(t, oldKey, selectAfter(signer, 0, oldKey).Key)
-	require.NoError(t, signer.ActivateKey(createLease(1), newKey, testTime))
+	require.NoError(t, signer.ActivateKey(createActivation(1), newKey, testTime))
 	assert.Equal(t, Selection{oldKey, true, timeout}, selectAfter(signer, 0, oldKey))
 	assert.False(t, signer.GetStatus().AwaitingView)
 
@@ -81,19 +81,19 @@ func TestOlderLeaseAndStoppedKeysAreRefusedAfterRestart(t *testing.T) {
 	undelivered := generateKey(t)
 	later := generateKey(t)
 	signer := openSigner(t, directory)
-	require.NoError(t, signer.ActivateKey(api.Lease{}, key, testTime))
+	require.NoError(t, signer.ActivateKey(api.KeyActivation{}, key, testTime))
 	require.Same(t, key, selectAfter(signer, 0, key).Key)
 	require.NoError(t, signer.StopKeys(createLease(2), []model.SKI{key.SKI, undelivered.SKI}))
 	require.NoError(t, signer.SaveChanges())
 	for _, signer := range []*Signer{signer, openSigner(t, directory)} {
 		assert.Nil(t, selectAfter(signer, 0, key).Key)
 		assert.Equal(t, testTime, signer.GetStatus().ActivatedAt)
-		assert.ErrorIs(t, signer.ActivateKey(createLease(2), key, testTime), ErrSuperseded)
-		assert.ErrorIs(t, signer.ActivateKey(createLease(2), undelivered, testTime), ErrSuperseded)
-		assert.ErrorContains(t, signer.ActivateKey(createLease(1), later, testTime), `lease 1.2 of "standby"`)
+		assert.ErrorIs(t, signer.ActivateKey(createActivation(2), key, testTime), ErrSuperseded)
+		assert.ErrorIs(t, signer.ActivateKey(createActivation(2), undelivered, testTime), ErrSuperseded)
+		assert.ErrorContains(t, signer.ActivateKey(createActivation(1), later, testTime), `lease 1.2 of "standby"`)
 		assert.ErrorIs(t, signer.StopKeys(api.Lease{}, nil), ErrSuperseded)
 	}
-	assert.NoError(t, signer.ActivateKey(createLease(2), later, testTime))
+	assert.NoError(t, signer.ActivateKey(createActivation(2), later, testTime))
 }
 
 func TestFailedWriteBlocksActivationButNotStop(t *testing.T) {
@@ -101,10 +101,10 @@ func TestFailedWriteBlocksActivationButNotStop(t *testing.T) {
 	key := generateKey(t)
 	next := generateKey(t)
 	signer := openSigner(t, directory)
-	require.NoError(t, signer.ActivateKey(createLease(1), key, testTime))
+	require.NoError(t, signer.ActivateKey(createActivation(1), key, testTime))
 	path := signer.path
 	signer.path = filepath.Join(path, "below-a-file")
-	require.Error(t, signer.ActivateKey(createLease(1), next, testTime))
+	require.Error(t, signer.ActivateKey(createActivation(1), next, testTime))
 	assert.Same(t, key, selectAfter(signer, 0, key, next).Key)
 	require.NoError(t, signer.StopKeys(createLease(1), []model.SKI{key.SKI}))
 	require.Error(t, signer.SaveChanges())

@@ -12,7 +12,7 @@ func TestSuspectedKeySurvivesARestartAndStaysUsable(t *testing.T) {
 	directory := t.TempDir()
 	signer := openSigner(t, directory)
 	key := generateKey(t)
-	require.NoError(t, signer.ActivateKey(createLease(1), key, testTime))
+	require.NoError(t, signer.ActivateKey(createActivation(1), key, testTime))
 	signer.RecordSuspectedKeys([]model.SKI{key.SKI, key.SKI})
 	require.NoError(t, signer.SaveChanges())
 

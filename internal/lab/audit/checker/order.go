@@ -8,6 +8,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
@@ -101,7 +102,8 @@ func (c *RouterChecker) checkOverdueKeys(view *transition.Event) {
 }
 
 // findOrderedStart returns the time from which the deadlines of an emergency count for r, which is part of an order.
-// That is the order's request, unless an input of the lab can have held a gate, which then waits until the order's deadline.
+// That is the order's request, unless an input of the lab or a router that cannot report can have held a gate, which then waits
+// until the order's deadline.
 func (h *History) findOrderedStart(r *rollover, end time.Time) time.Time {
 	index := slices.IndexFunc(h.orders, func(order *ledger.Order) bool { return order.ID == r.Order })
 	if index < 0 {
@@ -109,7 +111,7 @@ func (h *History) findOrderedStart(r *rollover, end time.Time) time.Time {
 	}
 	order := h.orders[index]
 	end = cmp.Or(r.RevocationAcknowledgedAt, clock.SelectEarlier(end, r.endedAt))
-	if h.routers[r.Router] == nil || h.mayHaveHeldGates(order.Request.At, end) {
+	if h.routers[r.Router] == nil || r.DrainResult == api.DrainUnconfirmed || h.mayHaveHeldGates(order.Request.At, end) {
 		return clock.SelectLater(r.StartedAt, order.Deadline.Add(-time.Duration(emergencyRevocationCycles*float64(h.cycle))))
 	}
 	if slices.ContainsFunc(h.rolloversByRouter[r.Router], func(other *rollover) bool {

@@ -1,0 +1,97 @@
+package rollover
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+func (h *harness) recordEmergency(ski model.SKI) *Ledger {
+	return NewLedger(new(ledger.State).ApplyEntries(ledger.Entry{
+		Kind: ledger.KindEmergencyRequested, Member: testASN, Router: "r1", ID: "recorded", SKI: ski, Time: h.now, Actor: "operator",
+	}), testASN)
+}
+
+func TestEarlierEmergencyDoesNotDelayOneForALaterKey(t *testing.T) {
+	for _, phase := range []string{api.PhaseDrain, api.PhaseRevoke, api.PhasePurge} {
+		for _, isRecorded := range []bool{false, true} {
+			h := newHarness(t)
+			h.blockedPhase = phase
+			h.checkPhase(h.startRequest(api.RolloverRequest{Emergency: true}), phase)
+			ski := h.router.SigningSKI
+			if isRecorded {
+				h.ApplyLedger(h.recordEmergency(ski), h.now)
+			} else {
+				h.router.SuspectedSKIs = []model.SKI{ski}
+			}
+			h.runFor(testCycle*6/10, time.Second)
+			require.EqualValues(t, api.KeyRevoked, h.FindKey(ski).State, "phase %s, recorded %t", phase, isRecorded)
+		}
+	}
+}
+
+func TestEmergencyRevokesWithinItsLimitWithoutALease(t *testing.T) {
+	for name, prepare := range map[string]func(h *harness, restart func()) *Ledger{
+		"request after the start": func(h *harness, restart func()) *Ledger {
+			restart()
+			h.startRequest(api.RolloverRequest{Emergency: true})
+			return NewLedger(&ledger.State{}, testASN)
+		},
+		"start during the drain": func(h *harness, restart func()) *Ledger {
+			h.heldSKI = h.router.SigningSKI
+			h.checkPhase(h.startRequest(api.RolloverRequest{Emergency: true}), api.PhaseDrain)
+			restart()
+			return NewLedger(&ledger.State{}, testASN)
+		},
+		"request only in the ledger": func(h *harness, restart func()) *Ledger {
+			restart()
+			return h.recordEmergency(h.router.SigningSKI)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			ski := h.router.SigningSKI
+			l := prepare(h, func() {
+				h.Machine, h.isCutOff = NewMachine("r1", h.State, h.Policy, h.generateID), true
+				h.runSteps()
+			})
+			require.Empty(t, h.ListOverdueRevocations(l, h.now), "a CA that gets its lease in time switches the router first")
+			h.runFor(testCycle*55/100, testCycle)
+			requests := h.ListOverdueRevocations(l, h.now)
+			require.Len(t, requests, 1)
+			require.Equal(t, ski, requests[0].SKI)
+		})
+	}
+}
+
+func TestEmergencyRetriesARouterThatFailsAtTheEndOfItsStage(t *testing.T) {
+	for outage, observeFailure := range map[time.Duration]func(*Machine, time.Time){
+		3 * time.Second: (*Machine).ObserveFailure, 40 * time.Second: (*Machine).ObserveTimeout,
+	} {
+		h := newHarness(t)
+		h.blockedPhase = api.PhaseStage
+		id := h.startRequest(api.RolloverRequest{Emergency: true, AllKeys: true})
+		h.runFor(testCycle/10-time.Second, time.Second)
+		h.unreachable = true
+		observeFailure(h.Machine, h.now)
+		h.runFor(outage, time.Second)
+		h.unblockAll()
+		require.Equal(t, api.SwitchSigning, h.GetRollover(id, h.now).SwitchResult)
+	}
+}
+
+func TestEmergencyDrainIsUnconfirmedWhileARouterCannotReport(t *testing.T) {
+	h := newHarness(t)
+	h.nonReportingCount = 1
+	input := DryRunInput{Request: api.RolloverRequest{Emergency: true}, Survey: api.Survey{Evidence: createOpenEvidence()}}
+	input.Survey.Evidence.NonReportingCount = 1
+	risks := h.PredictRollover(input, h.now).Risks
+	require.Len(t, risks, 1)
+	require.Equal(t, api.RiskNoDrain, risks[0].Code)
+	require.Equal(t, api.DrainUnconfirmed, h.GetRollover(h.startRequest(input.Request), h.now).DrainResult)
+}

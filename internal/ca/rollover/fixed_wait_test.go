@@ -1,0 +1,81 @@
+package rollover
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+func TestFixedWaitOfADrainCountsFromTheLastReportedRoute(t *testing.T) {
+	h := newHarness(t)
+	id := h.holdInPhase(api.PhaseDrain)
+	h.nonReportingCount = 1
+	h.runFor(4*testCycle, testCycle/10)
+	h.unblockAll()
+	h.checkPhaseDuration(id, api.PhaseDrain, 2*testCycle)
+}
+
+func TestFixedWaitOfAStageExcludesAnOutageOfTheRepository(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		h := newHarness(t)
+		h.nonReportingCount = 1
+		id := h.startRequest(api.RolloverRequest{AllKeys: true})
+		h.isCutOff = true
+		h.runFor(3*testCycle, testCycle/10)
+		h.isCutOff = false
+		if isRestarted {
+			h.restartFrom(h.copyDisk())
+		}
+		h.runSteps()
+		h.checkPhaseDuration(id, api.PhaseStage, testCycle*7/4)
+	}
+}
+
+func TestRestartDoesNotRepeatAFinishedFixedWait(t *testing.T) {
+	h := newHarness(t)
+	h.nonReportingCount = 1
+	h.RevokeKey(h.findKeyInState(api.KeyStandby), Cause{}, h.now)
+	h.runFor(3*testCycle, testCycle)
+	h.restartFrom(h.copyDisk())
+	h.checkPhase(h.startRequest(api.RolloverRequest{}), api.PhaseDrain)
+}
+
+func TestStageGateIsJudgedAgainAtTheSwitch(t *testing.T) {
+	for name, test := range map[string]struct{ delay, resume func(*harness) }{
+		"failed router": {func(h *harness) { h.unreachable = true }, func(h *harness) { h.unreachable = false }},
+		"delayed record": {
+			func(h *harness) { h.Rollovers[len(h.Rollovers)-1].Durable, h.isCutOff = false, true },
+			func(h *harness) { h.now, h.isCutOff = h.now.Add(time.Minute), false },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			id := h.holdInPhase(api.PhaseStage)
+			test.delay(h)
+			h.runSteps()
+			h.blockedPhase = ""
+			h.answerGates()
+			h.runSteps()
+			h.blockedPhase = api.PhaseStage
+			test.resume(h)
+			h.runSteps()
+			h.checkPhase(id, api.PhaseStage)
+			h.unblockAll()
+			h.checkPhase(id, api.PhaseDone)
+		})
+	}
+}
+
+func TestFirstKeyIsStagedForTheIslandThatItsRouterHasAtTheSwitch(t *testing.T) {
+	h := newHarness(t)
+	h.unreachable, h.router = true, api.SigningKeyStatus{}
+	h.RevokeKey(h.findKeyInState(api.KeyActive), Cause{}, h.now)
+	h.runSteps()
+	require.True(t, h.GetStatus(h.now).StandbyStaged)
+	h.unreachable, h.nonReportingCount = false, 1
+	h.runSteps()
+	h.checkPhaseDuration(h.GetStatus(h.now).Current.ID, api.PhaseStage, 2*testCycle)
+}

@@ -1,0 +1,126 @@
+package rollover
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+func TestOrderHasTheFixedWaitsOfAScheduledRolloverUntilItsDeadline(t *testing.T) {
+	for duration, expected := range map[time.Duration]struct{ stage, drain time.Duration }{
+		2 * testCycle: {testCycle * 14 / 10, testCycle * 6 / 10},
+		3 * testCycle: {2 * testCycle, testCycle},
+		6 * testCycle: {2 * testCycle, 2 * testCycle},
+	} {
+		h := addOrder(newHarness(t), duration)
+		h.nonReportingCount = 1
+		h.followLedger()
+		h.checkPhaseDuration(orderedID, api.PhaseStage, expected.stage)
+		h.now = h.now.Add(-time.Second / 2) // checkPhaseDuration has passed the switch by a second.
+		h.runFor(expected.drain-2*time.Second, testCycle/10)
+		h.checkPublished(h.oldSKI, true)
+		h.runFor(3*time.Second, time.Second)
+		h.checkPublished(h.oldSKI, false)
+		require.Equal(t, api.DrainUnconfirmed, h.GetRollover(orderedID, h.now).DrainResult)
+	}
+}
+
+func TestOrderWaitsForACutOffRouterUntilJustBeforeTheSigningStop(t *testing.T) {
+	h := addOrder(newHarness(t), 6*testCycle)
+	h.blockedPhase, h.blockedEvidence = api.PhaseStage, createCutOffEvidence()
+	h.followLedger()
+	h.checkPhaseDuration(orderedID, api.PhaseStage, h.getLatestSwitchTime().Sub(h.now))
+	require.True(t, h.GetRollover(orderedID, h.now).Overridden)
+}
+
+func TestOrderedDrainEndsWithoutFullEvidenceOnlyAtALongDeadline(t *testing.T) {
+	for name, block := range map[string]func(*orderHarness){
+		"dependent routes": func(h *orderHarness) { h.heldSKI = h.oldSKI },
+		"no answer": func(h *orderHarness) {
+			h.blockedPhase, h.blockedEvidence = api.PhaseDrain, createBlockingRouterEvidence()
+		},
+		"skipped router": func(h *orderHarness) {
+			h.blockedPhase, h.blockedEvidence = api.PhaseDrain, createCutOffEvidence()
+		},
+		"unreachable signer that cannot report": func(h *orderHarness) {
+			h.Policy.HasStandardView, h.unreachable, h.nonReportingCount = true, true, 1
+			h.router.SigningSKI = model.SKI{} // No reporting router has its routes.
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := addOrder(newHarness(t), 2*day)
+			block(h)
+			h.followLedger()
+			h.runFor(2*day-time.Minute, testCycle/2)
+			h.checkPublished(h.oldSKI, true)
+			h.runFor(time.Minute, time.Minute)
+			h.checkPublished(h.oldSKI, false)
+		})
+	}
+}
+
+func TestOrderedDrainSkipsAnExemptRouter(t *testing.T) {
+	h := newOrderHarness(t)
+	h.blockedPhase, h.blockedEvidence = api.PhaseDrain, createCutOffEvidence()
+	h.blockedEvidence.BlockingRouters[0].Cause = api.CauseExempt
+	h.followLedger()
+	h.checkPublished(h.oldSKI, false)
+}
+
+func TestOrderKeepsTheOfferedKeyOfARouterThatStopsAnswering(t *testing.T) {
+	h := newOrderHarness(t)
+	h.blockedPhase = api.PhaseSwitch
+	h.followLedger()
+	newSKI := h.router.DeliveredSKI
+	h.unreachable, h.router.SigningSKI = true, newSKI
+	h.runFor(2*maxContactTimeout, time.Second)
+	h.checkPublished(h.oldSKI, false)
+	require.Nil(t, h.FindKey(newSKI).PrivateKey)
+	h.runUntil(h.deadline.Add(testCycle))
+	h.unblockAll()
+	h.checkIdle()
+	require.Equal(t, newSKI, h.router.SigningSKI)
+}
+
+func TestOrderKeepsAnActiveKeyThatIsNewerThanIt(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(time.Minute, time.Minute)
+	ordered := addOrder(h, 3*testCycle)
+	h.runFor(time.Minute, time.Minute)
+	h.heldSKI = ordered.oldSKI
+	h.startRequest(api.RolloverRequest{AllKeys: true}) // The CA has not read the order yet.
+	status := h.GetStatus(h.now)
+	ordered.recordEntries()
+	ordered.followLedger()
+	ordered.runUntil(ordered.deadline.Add(time.Second))
+	h.checkPublished(ordered.oldSKI, false)
+	h.checkPublished(status.ActiveSKI, true)
+	h.checkPublished(status.StandbySKI, true)
+}
+
+func TestOrderDrainsTheNextKeyOfAnExternalRouter(t *testing.T) {
+	for _, isSwitchRequested := range []bool{false, true} {
+		base := newExternalHarness(t)
+		nextSKI := base.enrolKey()
+		if isSwitchRequested {
+			base.checkPhase(base.startRequest(api.RolloverRequest{}), api.PhaseSwitch)
+		}
+		h := addOrder(base, 3*testCycle)
+		h.router.SigningSKI = nextSKI
+		h.followLedger()
+		h.runFor(testCycle, testCycle/10)
+		h.checkPublished(nextSKI, true)
+		if isSwitchRequested {
+			h.confirmKey(nextSKI)
+			require.Equal(t, nextSKI, h.GetStatus(h.now).ActiveSKI)
+		}
+		h.confirmKey(h.enrolKey())
+		h.checkPhase(orderedID, api.PhaseDone)
+		h.checkPublished(nextSKI, false)
+		h.checkPublished(h.oldSKI, false)
+	}
+}
