@@ -19,7 +19,8 @@ They were weighed on paper.
 
 - The order lists the keys that it covers, and retires no other. If the active key is newer, it only drains.
 - The deadline belongs to those keys. It therefore also bounds a recovery rollover that replaces one, and an earlier scheduled drain.
-- The stage is the scheduled one. It ends 0.6 cycle before the deadline, because the signing stop would make the routes unsigned 0.1 cycle later.
+- The stage is the scheduled one. It ends 0.8 cycle before the deadline, because the signing stop would make the routes unsigned 0.3 cycle later.
+  A margin of 0.1 cycle failed in a lab with a cycle of 3 s: expiries have whole seconds.
 - The drain is stricter than a scheduled one, which may skip a silent router because its routes stay in use as retired ones. An order's revocation ends those, so it skips only exempt routers.
 - If the router does not answer, its keys drain without a switch. If it was offered no key there are no re-signs, so routers that cannot report get 0.1 cycle.
   A signer that itself cannot report keeps its key until it answers or the deadline comes.

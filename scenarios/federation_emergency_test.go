@@ -86,13 +86,18 @@ func (r *externalRouter) switchByHand() {
 
 // The CA of AS64501 and the router r2 of AS64500 are stopped, r4 of AS64502 is external, and the leader changes.
 // Every prefix keeps a path without r2, so the observers must see no withdrawal at all.
+// r2's only peer is r4, so nothing shows that it has stopped. Unless it is exempt, it holds its island until the deadline.
 func TestFederationEmergencyWithdrawsNoRouteOnTheWire(t *testing.T) {
 	if labtest.RunOnBothClocks(t) {
 		return
 	}
 	const ipv6PrefixCount = 7 // The observers have only IPv4.
-	for _, format := range []string{"bgpsec", "packed"} {
-		t.Run(format, func(t *testing.T) {
+	for _, name := range []string{"bgpsec", "packed", "held"} {
+		t.Run(name, func(t *testing.T) {
+			format, isHeld := name, name == "held"
+			if isHeld {
+				format = "bgpsec"
+			}
 			r := startExternalRouter(t, "--signature-format", format)
 			r.waitForStandbys()
 			r.reloadCA(ca.RouterConfig{Name: "r4", External: true})
@@ -116,18 +121,24 @@ func TestFederationEmergencyWithdrawsNoRouteOnTheWire(t *testing.T) {
 			repeated := r.startOrder("--deadline", "40s", "--reason", "flaw")
 			assert.True(t, repeated.IsRepeated)
 			assert.Equal(t, order.ID, repeated.ID)
+			if !isHeld {
+				r.runJSON(nil, "rollover", "exempt", "r2", "--for", "1h")
+			}
 			r.switchByHand()
-			progress := r.waitForOrder(64501)
-			assert.Equal(t, api.KeyCounts{KeyCount: len(oldKeys), RemainingKeyCount: 2}, progress.KeyCounts, "before the deadline")
-			pendingRows := slices.DeleteFunc(r.readKeyReport().Emergencies, func(row compliance.Entry) bool { return row.Member != 64501 })
-			assert.Len(t, pendingRows, 2, "the key report has the keys that are left")
+			if !isHeld {
+				progress := r.waitForOrder(64501)
+				assert.Equal(t, api.KeyCounts{KeyCount: len(oldKeys), RemainingKeyCount: 2}, progress.KeyCounts, "before the deadline")
+				pendingRows := slices.DeleteFunc(r.readKeyReport().Emergencies, func(row compliance.Entry) bool { return row.Member != 64501 })
+				assert.Len(t, pendingRows, 2, "the key report has the keys that are left")
+			}
 
 			testutil.WaitUntil(t, labTimeout, "r3 stops signing", func() bool {
 				status, err := lab.fetchStatus("r3")
 				return err == nil && status.SigningSKI.IsZero()
 			})
-			progress = r.waitForOrder()
-			assert.Equal(t, 2, progress.OverdueKeyCount)
+			if progress := r.waitForOrder(); !isHeld {
+				assert.Equal(t, 2, progress.OverdueKeyCount)
+			}
 			for _, key := range oldKeys {
 				var detail api.Key
 				r.runJSON(&detail, "key", "show", key.SKI.String())
@@ -215,4 +226,18 @@ func TestEmergencyOfAllOwnRoutersReplacesTheStandbysAndKeepsAQuarantine(t *testi
 		assert.NotContains(t, oldSKIs, key.SKI, key.Router)
 	}
 	assert.True(t, getRolloverStatus(t, l.Inventory, "r2").Quarantined)
+}
+
+func TestRepeatedOrderFollowsThePurgeAndAnEarlierOrder(t *testing.T) {
+	if labtest.RunOnBothClocks(t) {
+		return
+	}
+	l := startMemberLab(t, time.Minute)
+	l.waitForStandbys()
+	(&starLab{l.testLab}).crashNode("router:r2") // It holds every purge for two cycles.
+	first := l.startOrder("--member", "64503", "--reason", "first")
+	l.waitForOrder()
+	assert.Equal(t, first.ID, l.startOrder("--member", "64503", "--reason", "first").ID)
+	assert.NotEqual(t, first.ID, l.startOrder("--member", "64502", "--reason", "second").ID)
+	assert.Equal(t, first.ID, l.startOrder("--member", "64503", "--reason", "first").ID)
 }

@@ -18,6 +18,8 @@ func TestRepeatedRequestStartsNothingAtACAThatLacksItsRollover(t *testing.T) {
 	}
 	first := createRequest("first")
 	f.runRollover(first, api.PhaseDone)
+	withoutPosition := api.RolloverRequest{ID: "without position", Router: "r1"}
+	f.runRollover(withoutPosition, api.PhaseDone)
 	second := createRequest("second")
 	f.runRollover(second, api.PhaseDone)
 	f.runRollover(api.RolloverRequest{Router: "r2", Emergency: true}, api.PhaseDone) // Its record has the end of the second rollover.
@@ -26,8 +28,10 @@ func TestRepeatedRequestStartsNothingAtACAThatLacksItsRollover(t *testing.T) {
 	f.waitUntilIdle()
 	signingSKI := f.fabric.getStatus("r1").SigningSKI
 
-	err := f.postRequest(api.PathRollovers, first, nil)
-	require.Equal(t, http.StatusPreconditionFailed, httpapi.GetStatus(err), err)
+	for _, request := range []api.RolloverRequest{first, withoutPosition} {
+		err := f.postRequest(api.PathRollovers, request, nil)
+		require.Equal(t, http.StatusPreconditionFailed, httpapi.GetStatus(err), err)
+	}
 	require.Equal(t, signingSKI, f.runRollover(second, api.PhaseDone).NewSKI)
 	f.waitUntilIdle()
 	require.Equal(t, signingSKI, f.fabric.getStatus("r1").SigningSKI)

@@ -1,11 +1,15 @@
 package ca_test
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -31,4 +35,15 @@ func TestStandbyKeySurvivesARestartWithItsRouterUnlessTheDiskIsACopy(t *testing.
 	before = queryMember[[]api.RolloverStatus](f, api.PathRollovers)[0]
 	restartWithRouter(func() { f.member.replaceDisk(f.member.copyStoppedDisk()) })
 	require.NotEqual(t, before.StandbySKI, f.runRollover(api.RolloverRequest{}, api.PhaseDone).NewSKI)
+}
+
+func TestSupersededCAErasesItsPrivateKeys(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	hasPrivateKey := func() bool {
+		return bytes.Contains(testutil.Must(os.ReadFile(filepath.Join(f.member.getDataDirectory(), "routers.json"))), []byte("private_key"))
+	}
+	require.True(t, hasPrivateKey())
+	standby, _ := f.startStandby()
+	require.NoError(t, f.operator.Post(t.Context(), standby.formatURL(api.PathLease), nil, nil))
+	f.waitUntil("the former holder has no private key", func() bool { return !hasPrivateKey() })
 }

@@ -83,19 +83,31 @@ func (a *anchorDaemon) commitOrder(ctx context.Context, entry ledger.Entry) erro
 	return err
 }
 
-// findRepeatedOrder returns the latest order if it has keys left and the same arguments as input, and otherwise one without an ID.
+// findRepeatedOrder returns the latest order with the same arguments as input if it is unfinished, and otherwise one without an ID.
 func (a *anchorDaemon) findRepeatedOrder(
 	ctx context.Context, input api.OrderRequest, members []uint32, duration time.Duration,
 ) (api.OrderProgress, error) {
-	latest, err := a.readProgress(ctx, api.OrderQuery{})
-	hasSameArguments := slices.Equal(latest.Members, members) && latest.Request.Reason == input.Reason &&
-		(input.SuspectedAt.IsZero() || latest.Request.SuspectedAt.Equal(input.SuspectedAt)) &&
-		(latest.Deadline.Sub(latest.Request.At)-duration).Abs() < time.Second
-	if err != nil || !hasSameArguments || latest.RemainingKeyCount == 0 || !latest.Time.Before(latest.Deadline) {
-		return api.OrderProgress{}, err
+	if err := a.Ledger.Synchronize(ctx); err != nil {
+		return api.OrderProgress{}, explainReadError(err)
 	}
-	latest.IsRepeated = latest.ID != input.ID
-	return latest, nil
+	for _, order := range slices.Backward(a.Ledger.GetView().ListOrders()) {
+		if !slices.Equal(order.Members, members) || order.Request.Reason != input.Reason ||
+			!input.SuspectedAt.IsZero() && !order.Request.SuspectedAt.Equal(input.SuspectedAt) ||
+			(order.Deadline.Sub(order.Request.At)-duration).Abs() >= time.Second {
+			continue
+		}
+		progress, err := a.readProgress(ctx, api.OrderQuery{ID: order.ID})
+		if err != nil || progress.IsFinished() {
+			return api.OrderProgress{}, err
+		}
+		progress.IsRepeated = progress.ID != input.ID
+		return progress, nil
+	}
+	return api.OrderProgress{}, nil
+}
+
+func explainReadError(err error) error {
+	return httpapi.Errorf(http.StatusServiceUnavailable, "the repository does not answer; repeat the request: %w", err)
 }
 
 func (a *anchorDaemon) readProgress(ctx context.Context, query api.OrderQuery) (api.OrderProgress, error) {
@@ -104,7 +116,7 @@ func (a *anchorDaemon) readProgress(ctx context.Context, query api.OrderQuery) (
 	case errors.Is(err, publication.ErrNoOrders):
 		return progress, httpapi.Errorf(http.StatusPreconditionFailed, "%w", err)
 	case err != nil:
-		return progress, httpapi.Errorf(http.StatusServiceUnavailable, "the repository does not answer; repeat the request: %w", err)
+		return progress, explainReadError(err)
 	}
 	return progress, nil
 }

@@ -33,7 +33,11 @@ func (m *member) handleKeyEnrolment(request *http.Request, input api.KeyEnrolmen
 		return result, httpapi.Errorf(http.StatusBadRequest, "certification request: %v", err)
 	}
 	result.Key, err = m.changeExternalKey(request, input.Router, func(router *managedRouter, now time.Time) (*rollover.Key, error) {
+		keyCount := len(router.machine.Keys)
 		key, err := m.enrolKey(router, publicKey, now)
+		if len(router.machine.Keys) > keyCount { // A repeated enrolment changes nothing.
+			router.machine.WithdrawOfferedKey()
+		}
 		if err == nil {
 			result.Certificate = string(encodeRouterCertificate(key.Material))
 		}

@@ -159,13 +159,14 @@ func (m *member) handleRolloverRequest(request *http.Request, input api.Rollover
 	if !input.Emergency {
 		m.waitForRecovery(request.Context())
 	}
+	hasPosition := input.Position != nil && *input.Position != 0
 	input.Position = new(m.resolveBasis(input.Position))
 	if err := m.recommissionRouter(request, input); err != nil {
 		return nil, err
 	}
 	var id string
 	err := m.submitRequest(request, func(actor string, now time.Time) (err error) {
-		id, err = m.queueRollover(input, actor, now)
+		id, err = m.queueRollover(input, hasPosition, actor, now)
 		return err
 	}, func() bool { return m.isRolloverRecorded(id) })
 	if err != nil {
@@ -175,7 +176,7 @@ func (m *member) handleRolloverRequest(request *http.Request, input api.Rollover
 }
 
 // queueRollover returns the ID of the rollover that input has started, now or before.
-func (m *member) queueRollover(input api.RolloverRequest, actor string, now time.Time) (string, error) {
+func (m *member) queueRollover(input api.RolloverRequest, hasPosition bool, actor string, now time.Time) (string, error) {
 	existing := m.searchRollovers(input.ID, !input.Emergency)
 	if existing != nil && existing.Router != input.Router {
 		return "", httpapi.Errorf(http.StatusConflict, "id %q belongs to a rollover of router %q", input.ID, existing.Router)
@@ -190,7 +191,8 @@ func (m *member) queueRollover(input api.RolloverRequest, actor string, now time
 		return "", httpapi.Errorf(http.StatusPreconditionFailed, "%w", err)
 	}
 	// The ledger has the ID of every emergency.
-	if input.ID != "" && !input.Emergency && m.lacksRolloverSince(router, input.Router, *input.Position) {
+	isRepeatable := input.ID != "" && !input.Emergency
+	if isRepeatable && (router.machine.HasRememberedRequest(input.ID) || m.lacksRolloverSince(router, input.Router, *input.Position)) {
 		return "", httpapi.Errorf(http.StatusPreconditionFailed, "router %q has had a rollover since this request was made, "+
 			"which may be that with id %q: this CA does not have its history; only a new request starts another", input.Router, input.ID)
 	}
@@ -200,6 +202,9 @@ func (m *member) queueRollover(input api.RolloverRequest, actor string, now time
 	id, err := router.machine.RequestRollover(input, actor, now)
 	if err != nil {
 		return "", httpapi.Errorf(http.StatusConflict, "router %q: %v", input.Router, err)
+	}
+	if isRepeatable && !hasPosition {
+		router.machine.RememberRequest(id)
 	}
 	return id, nil
 }

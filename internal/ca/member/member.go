@@ -108,7 +108,8 @@ type memberInput struct {
 
 // Role runs a member's CA.
 var Role = ca.Role{
-	Run: runMember, OpenStandby: openStandby, IsCertificateSerial: func(serial string) bool { return extractSerialTag(serial) != "" },
+	Run: runMember, OpenStandby: openStandby, RunStandby: eraseStoredKeys,
+	IsCertificateSerial: func(serial string) bool { return extractSerialTag(serial) != "" },
 }
 
 func runMember(ctx context.Context, n *ca.Node) error {

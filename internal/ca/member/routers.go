@@ -203,6 +203,7 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 			router.machine.Recover(rollover.ReadBack{
 				Published: materials[tag], RevokedSerials: revokedSerials[tag], Record: record.Routers[router.name],
 				HasMemberRecord: len(record.Routers) > 0, IsTakeover: readBack.IsTakeover, IsExpired: isExpired,
+				Epoch: m.Lease.GetLease().Epoch,
 			}, now)
 			m.revokePrematureKeys(router, now)
 		}

@@ -86,9 +86,13 @@ func (m *Machine) ObserveRouter(status api.SigningKeyStatus, now time.Time) {
 		key.ResumedAt = cmp.Or(key.ResumedAt, now)
 	}
 	m.recoverInterruptedSwitches(status, now)
+	m.recoverUnawaitedSwitch(now)
+}
+
+func (m *Machine) recoverUnawaitedSwitch(now time.Time) {
 	key := m.findKeyInState(api.KeyActive)
 	if key != nil && key.ActivatedAt.IsZero() && m.contact.hasSwitchedTo(key) && key != m.findSwitchingKey() {
-		m.recoverActivation(key, status, now)
+		m.recoverActivation(key, m.contact.status, now)
 	}
 }
 

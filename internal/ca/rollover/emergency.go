@@ -78,7 +78,7 @@ func (m *Machine) ListSuspectedKeys() (skis []model.SKI) {
 // A rollover that is already replacing or draining the key gets two cycles to revoke it.
 func (m *Machine) repeatLostEmergency(now time.Time) {
 	suspected := slices.DeleteFunc(slices.Clone(m.contact.status.SuspectedSKIs), m.willRevokeExpedited)
-	if !m.hasUnrevokedKey(suspected) || !m.mayHoldKey() {
+	if !m.hasUnrevokedKey(suspected) || !m.mayHoldKey() || m.awaitsLostWrites(now) {
 		m.lostEmergencyDeadline = time.Time{}
 		return
 	}
@@ -121,13 +121,17 @@ func (m *Machine) HasEmergency() bool {
 func (m *Machine) computeContactDeadline(r *Rollover) time.Time {
 	waitingSince := clock.SelectEarlier(clock.SelectLater(r.RequestedAt, m.recoveredAt), r.StartedAt)
 	stallTimeout := m.Policy.Cycle.EmergencyStallTimeout()
-	deadline := clock.SelectLater(waitingSince, m.contact.firstFailedAt).Add(min(stallTimeout, maxContactTimeout))
+	failingSince := m.contact.firstFailedAt
+	if !m.contact.timedOutAt.IsZero() { // The timeout has ended long after the router's failure.
+		failingSince = m.contact.observedAt
+	}
+	waitingSince = clock.SelectLater(waitingSince, failingSince)
+	deadline := waitingSince.Add(min(stallTimeout, maxContactTimeout))
 	if r.isOrdered() { // It drains the keys of an unreachable router too.
 		return deadline
 	}
 	// A router whose calls time out may only be slow, and gets the time of one that answers.
-	silentSince := clock.SelectEarlier(clock.SelectLater(waitingSince, m.contact.observedAt), m.contact.timedOutAt)
-	return clock.SelectLater(deadline, silentSince.Add(stallTimeout))
+	return clock.SelectLater(deadline, clock.SelectEarlier(waitingSince, m.contact.timedOutAt).Add(stallTimeout))
 }
 
 // lacksEmergencyKey reports whether r depends on a key that may never be issued, enrolled or confirmed.

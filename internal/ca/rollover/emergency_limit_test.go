@@ -95,3 +95,14 @@ func TestEmergencyDrainIsUnconfirmedWhileARouterCannotReport(t *testing.T) {
 	require.Equal(t, api.RiskNoDrain, risks[0].Code)
 	require.Equal(t, api.DrainUnconfirmed, h.GetRollover(h.startRequest(input.Request), h.now).DrainResult)
 }
+
+// With a short cycle, one call's timeout exceeds the emergency's wait for a slow router.
+func TestEmergencyCountsAHangFromTheRoutersLastAnswer(t *testing.T) {
+	h := newHarness(t)
+	h.blockedPhase = api.PhaseSwitch
+	id := h.startRequest(api.RolloverRequest{Emergency: true})
+	h.now = h.now.Add(testCycle / 10)
+	h.ObserveTimeout(h.now)
+	h.Advance(h.now)
+	require.Equal(t, api.SwitchUnreachable, h.GetRollover(id, h.now).SwitchResult)
+}

@@ -37,6 +37,14 @@ func (m *Machine) CheckEnrolment() error {
 	return nil
 }
 
+// WithdrawOfferedKey makes a rollover that waits for the confirmation of a switch ask for the standby instead.
+// The offered key is drained, because the router may already sign with it.
+func (m *Machine) WithdrawOfferedKey() {
+	if key := m.findSwitchingKey(); key != nil && key.External && key.SKI != m.DeliveredSKI {
+		key.enterState(api.KeyExposed)
+	}
+}
+
 // ConfirmSwitch records that an external router signs with the key ski.
 func (m *Machine) ConfirmSwitch(ski model.SKI, now time.Time) error {
 	switch key := m.FindKey(ski); {

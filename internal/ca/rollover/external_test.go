@@ -112,3 +112,17 @@ func TestEmergencyRevokesTheNextKeyOfAnUnconfirmedSwitchAtOnce(t *testing.T) {
 		require.Len(t, h.repository.Published, 1)
 	}
 }
+
+func TestEnrolmentDuringASwitchReplacesTheOfferedKey(t *testing.T) {
+	h := newExternalHarness(t)
+	lostSKI := h.enrolKey()
+	id := h.startRequest(api.RolloverRequest{})
+	h.checkPhase(id, api.PhaseSwitch)
+	replacementSKI := h.enrolKey()
+	h.WithdrawOfferedKey()
+	h.runSteps()
+	h.checkPublished(lostSKI, true)
+	h.confirmKey(replacementSKI)
+	h.checkPhase(id, api.PhaseDone)
+	h.checkPublished(lostSKI, false)
+}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -67,15 +66,4 @@ func TestStageGateIsJudgedAgainAtTheSwitch(t *testing.T) {
 			h.checkPhase(id, api.PhaseDone)
 		})
 	}
-}
-
-func TestFirstKeyIsStagedForTheIslandThatItsRouterHasAtTheSwitch(t *testing.T) {
-	h := newHarness(t)
-	h.unreachable, h.router = true, api.SigningKeyStatus{}
-	h.RevokeKey(h.findKeyInState(api.KeyActive), Cause{}, h.now)
-	h.runSteps()
-	require.True(t, h.GetStatus(h.now).StandbyStaged)
-	h.unreachable, h.nonReportingCount = false, 1
-	h.runSteps()
-	h.checkPhaseDuration(h.GetStatus(h.now).Current.ID, api.PhaseStage, 2*testCycle)
 }

@@ -154,7 +154,8 @@ func (m *Machine) isStaged(key *Key, now time.Time) bool {
 
 // isStageGateOpen relies on an earlier opening only for an urgent key, which must not need the repository.
 func (m *Machine) isStageGateOpen(r *Rollover, standby *Key, now time.Time) bool {
-	return !r.StageDeadline.IsZero() && m.isStaged(standby, now) || standby.stage.isOpenFor(r, now) ||
+	isUrgent := r.Actor == ActorRecovery && !m.awaitsWholeIsland(r) || !r.StageDeadline.IsZero()
+	return isUrgent && m.isStaged(standby, now) || standby.stage.isOpenFor(r, now) ||
 		!now.Before(m.computeStageGateDeadline(r, standby, now))
 }
 

@@ -139,6 +139,9 @@ func (m *Machine) applyQuarantine(l *Ledger, now time.Time) {
 	recorded := l.GetRouter(l.Member, m.routerName).Quarantine
 	m.Quarantined = m.Quarantined && !m.isQuarantineLiftedElsewhere(l) || recorded.IsSet() && !m.hasQueuedQuarantine()
 	if recorded.IsSet() {
+		if entries, _ := l.ListEntries(ledger.Query{After: recorded.Position - 1, Member: l.Member}, 1); len(entries) > 0 {
+			m.QuarantineID = entries[0].ID
+		}
 		for _, r := range m.Rollovers {
 			switch {
 			case r.Phase != api.PhaseQueued || r.Quarantine:
@@ -149,14 +152,20 @@ func (m *Machine) applyQuarantine(l *Ledger, now time.Time) {
 			}
 		}
 	}
+	if !m.Quarantined {
+		m.QuarantineID = ""
+	}
 	m.isQuarantineBinding = recorded.IsSet() || m.hasUnrecordedQuarantine(l)
 }
 
-// isQuarantineLiftedElsewhere reports whether l has recorded and lifted the quarantine of the last rollover that has started, on a
-// request that the machine lacks. A recovery loses the record of that request, while a holder returns the lifting.
+// isQuarantineLiftedElsewhere reports whether l has recorded and lifted the machine's quarantine, on a request that the machine lacks.
+// A recovery loses the record of that request, while a holder returns the lifting.
 func (m *Machine) isQuarantineLiftedElsewhere(l *Ledger) bool {
 	if l.GetRouter(l.Member, m.routerName).Quarantine.IsSet() || m.findLiftingRequest() != nil {
 		return false
+	}
+	if m.QuarantineID != "" && len(m.listUnrecordedQuarantines(l)) == 0 {
+		return l.HasRequest(ledger.KindQuarantined, m.QuarantineID)
 	}
 	for _, r := range slices.Backward(m.Rollovers) {
 		if !r.StartedAt.IsZero() {

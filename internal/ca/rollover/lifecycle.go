@@ -34,6 +34,17 @@ func (k *Key) enterState(next KeyState) {
 	}
 }
 
+// ErasePrivateKeys is for the state of a superseded process, and reports whether it had any. A takeover would deliver none of them.
+func (s *State) ErasePrivateKeys() (isChanged bool) {
+	for _, key := range s.Keys {
+		if key != nil && key.PrivateKey != nil {
+			key.enterState(api.KeyExposed)
+			key.PrivateKey, isChanged = nil, true
+		}
+	}
+	return isChanged
+}
+
 // RetirementCause ranks the reasons to end a key.
 type RetirementCause uint8
 

@@ -58,6 +58,8 @@ type Machine struct {
 	recovered   bool
 	recoveredAt time.Time
 	contact     routerContact
+	// republicationEndsAt is set if the state is from a record that precedes a recovery of the repository.
+	republicationEndsAt time.Time
 	// startedAt is the time of the first Advance.
 	startedAt time.Time
 	// hasIssueFailed means that the last attempt to create a standby failed.

@@ -136,7 +136,9 @@ func (m *Machine) computeLatestSwitchTime(r *Rollover, standby *Key) time.Time {
 	if deadline.IsZero() {
 		return deadline
 	}
-	latest := cycle.ComputeSigningStop(deadline).Add(-cycle.EmergencyStageTimeout())
+	// A router takes the stop from a key's expiry, which has whole seconds, and compares it with its own clock.
+	margin := max(3*cycle.EmergencyStageTimeout(), cycle.EmergencyStageTimeout()+time.Second)
+	latest := cycle.ComputeSigningStop(deadline).Add(-margin)
 	return clock.SelectLater(latest, standby.AcknowledgedAt.Add(cycle.EmergencyStageTimeout()))
 }
 

@@ -12,7 +12,7 @@ import (
 
 func TestOrderHasTheFixedWaitsOfAScheduledRolloverUntilItsDeadline(t *testing.T) {
 	for duration, expected := range map[time.Duration]struct{ stage, drain time.Duration }{
-		2 * testCycle: {testCycle * 14 / 10, testCycle * 6 / 10},
+		2 * testCycle: {testCycle * 12 / 10, testCycle * 8 / 10},
 		3 * testCycle: {2 * testCycle, testCycle},
 		6 * testCycle: {2 * testCycle, 2 * testCycle},
 	} {

@@ -54,7 +54,7 @@ func (h *orderHarness) runUntil(end time.Time) {
 	h.runFor(end.Sub(h.now), h.Policy.Cycle.PollInterval())
 }
 
-func (h *orderHarness) getLatestSwitchTime() time.Time { return h.deadline.Add(-testCycle * 6 / 10) }
+func (h *orderHarness) getLatestSwitchTime() time.Time { return h.deadline.Add(-testCycle * 8 / 10) }
 
 func TestOrderReplacesBothKeysOnce(t *testing.T) {
 	h := newOrderHarness(t)

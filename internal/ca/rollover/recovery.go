@@ -27,6 +27,8 @@ type ReadBack struct {
 	HasMemberRecord bool
 	// IsTakeover means that another process has held the lease since the state was saved.
 	IsTakeover bool
+	// Epoch is the repository's.
+	Epoch uint64
 	// IsExpired means that the manifest has expired, so no view holds the published keys.
 	IsExpired bool
 }
@@ -36,17 +38,36 @@ type ReadBack struct {
 func (m *Machine) Recover(readBack ReadBack, now time.Time) {
 	if !m.recovered && readBack.Record != nil && readBack.Record.Revision.isAfter(m.Revision) {
 		m.adoptRecord(readBack.Record, now)
+		if m.Revision.Lease.Epoch < readBack.Epoch {
+			m.republicationEndsAt = now.Add(m.Policy.Cycle.RepublicationPeriod())
+		}
 		m.exposeUnknownKeys()
 	} else if readBack.IsTakeover {
 		m.exposeUnknownKeys()
 	}
 	m.recoverRevocations(readBack.RevokedSerials, now)
+	wasKeyUnknown := m.isDeliveredKeyUnknown()
 	m.recoverCertificates(readBack, now)
+	if wasKeyUnknown && !m.isDeliveredKeyUnknown() {
+		m.reconcileHistory(m.contact.status)
+		m.recoverUnawaitedSwitch(now)
+	}
 	if !m.recovered && readBack.Record == nil {
 		m.recoverWithoutRecord(len(readBack.RevokedSerials) > 0, readBack.HasMemberRecord, now)
 	}
 	m.clampTimes(now)
 	m.recovered, m.recoveredAt = true, cmp.Or(m.recoveredAt, now)
+}
+
+// isDeliveredKeyUnknown reports whether the router has reported a key that neither the state nor the ledger accounts for.
+func (m *Machine) isDeliveredKeyUnknown() bool {
+	return m.contact.observed && !m.DeliveredSKI.IsZero() && m.findDeliveredKey() == nil && m.trimmedRevokedSKI.IsZero()
+}
+
+// awaitsLostWrites reports whether the state is from a backup of the repository, and the log's holders may still return the router's key.
+// No rollover starts by itself meanwhile, because it would replace that key.
+func (m *Machine) awaitsLostWrites(now time.Time) bool {
+	return now.Before(m.republicationEndsAt) && m.isDeliveredKeyUnknown()
 }
 
 func (m *Machine) recoverRevocations(revokedSerials map[string]bool, now time.Time) {

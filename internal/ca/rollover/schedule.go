@@ -61,7 +61,7 @@ func (m *Machine) startAutomaticRollover(now time.Time) bool {
 	if m.Policy.Decommissioned || m.Replacements.IsSuspended {
 		return m.retireAllKeys(now)
 	}
-	if m.Quarantined || !m.contact.reachable {
+	if m.Quarantined || !m.contact.reachable || m.awaitsLostWrites(now) {
 		return false
 	}
 	switch active := m.findKeyInState(api.KeyActive); {
@@ -126,6 +126,7 @@ func (m *Machine) ComputeDeadline(now, limit time.Time) time.Time {
 	}
 	considerTime(m.computeReplacementTime())
 	considerTime(m.lostEmergencyDeadline)
+	considerTime(m.republicationEndsAt)
 	if !m.recovered { // For an emergency that only the ledger has.
 		considerTime(now.Add(m.Policy.Cycle.PollInterval()))
 	}

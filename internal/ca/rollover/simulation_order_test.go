@@ -133,7 +133,7 @@ func (s *simulation) isOlderThanOrder(key *Key) bool {
 
 // isOrderSwitchDue reports whether the machine must switch now to precede the signing stop of a key that the order covers.
 func (s *simulation) isOrderSwitchDue(machine *Machine) bool {
-	return s.order != nil && !s.now.Before(s.order.Deadline.Add(-testCycle*6/10)) && slices.ContainsFunc(machine.Keys, func(key *Key) bool {
+	return s.order != nil && !s.now.Before(s.order.Deadline.Add(-testCycle*8/10)) && slices.ContainsFunc(machine.Keys, func(key *Key) bool {
 		return key.isUnrevoked() && s.isOlderThanOrder(key) || machine.HasEmergency()
 	})
 }

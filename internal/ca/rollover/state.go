@@ -23,6 +23,8 @@ type State struct {
 	// DeliveredSKI is the key that the router last reported as its own.
 	DeliveredSKI model.SKI `json:"delivered_ski,omitzero"`
 	Quarantined  bool      `json:"quarantined,omitempty"`
+	// QuarantineID is the request ID of the ledger's entry for that quarantine, once the ledger has had it.
+	QuarantineID string `json:"quarantine_id,omitempty"`
 	// StoppedSKI is the last key for which an external router's stop command has succeeded.
 	StoppedSKI model.SKI `json:"stopped_ski,omitzero"`
 	// EarlierStoppedSKIs lists the other keys of ListStoppedKeys for which it has.
@@ -37,6 +39,8 @@ type State struct {
 	LastActivatedSKI model.SKI    `json:"last_activated_ski,omitzero"`
 	IsNew            bool         `json:"is_new,omitempty"`
 	Replacements     Replacements `json:"replacements,omitzero"`
+	// RequestHashes is the store of RememberRequest.
+	RequestHashes []uint64 `json:"request_hashes,omitempty"`
 	// Enrolment belongs to the driver. It is zero for a removed router.
 	Enrolment Enrolment `json:"enrolment,omitzero"`
 	// Revision is that of the latest record of this state.
