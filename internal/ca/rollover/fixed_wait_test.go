@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-
 	"pathseal.example/pathseal/internal/node/api"
 )
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -88,7 +89,11 @@ func (s *simulation) checkSwitch(machine *Machine) {
 		return
 	}
 	s.switchedSKIs[r.NewSKI] = true
-	holdsPublishedKey := s.repository.hasKey(s.ownerStatus.DeliveredSKI) || s.repository.hasKey(s.ownerStatus.SigningSKI)
+	isUsable := func(ski model.SKI) bool { // The federation's revocation takes effect before the CA's publication.
+		key, isRecorded := s.findRecordedKey(ski)
+		return s.repository.hasKey(ski) && (!isRecorded || key.Cause != ledger.CauseFederation)
+	}
+	holdsPublishedKey := isUsable(s.ownerStatus.DeliveredSKI) || isUsable(s.ownerStatus.SigningSKI)
 	if s.isOrderSwitchDue(machine) {
 		return
 	}

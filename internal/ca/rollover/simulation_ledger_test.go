@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -115,6 +116,13 @@ func (s *simulation) revokeAsFederation() {
 		s.appendEntries(ledger.Writer{Identity: "anchor", IsCA: true},
 			ledger.Entry{Kind: ledger.KindKeyRevokedByFederation, SKI: ski, Proof: []byte{1}})
 	}
+}
+
+func (s *simulation) findRecordedKey(ski model.SKI) (key ledger.Key, isRecorded bool) {
+	if s.ledger == nil {
+		return key, false
+	}
+	return s.ledger.GetKey(testASN, ski)
 }
 
 // serveLedger returns the input that gives process the ledger as it is now.
