@@ -30,7 +30,7 @@ holders that push what the repository lacks. [member-log](member-log.md) and [fe
 - **Deleting the CAs' copies of the ledger.** A seed has no quarantines, so a recovery from before the upgrade would have lost them, as would any recovery while a
   replica still runs v0.3.0. A CA now pushes its copy to the merge that a returning replica uses. That removed its own restoration and the need to take the lease back.
 
-Two lost branches that both changed one subject have no order: the one that returns first wins. Ordering them by time would bring back the clocks that the logs replace.
+Two lost branches that both changed one subject had no order, and the one that returned first won. [Versions](subject-versions.md) have since replaced that, and the rules of a replay below.
 
 ## Disasters in the simulator
 

@@ -34,7 +34,7 @@ func submitAfterRecovery(roas string) []edit {
 func submitAtStart(statements string) []edit {
 	const anchor = "	httpapi.HandleQuery(n.Daemon.Mux, \"POST \"+api.PathConfigApply"
 	return []edit{{"ca/member/hostlog.go", anchor,
-		"var events []authority.Event\n" + statements + "\nif len(events) > 0 { _ = h.enqueueEvents(events...) }\n" + anchor}}
+		"var events []authority.Event\n" + statements + "\nif len(events) > 0 { _ = h.enqueueEvents(time.Now(), events...) }\n" + anchor}}
 }
 
 var issueMutants = []issueMutant{

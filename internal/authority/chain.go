@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maxHashCount is the number of revisions within which a Chain recognizes a fork, and of replays that it remembers.
+	// maxHashCount is the number of revisions whose commits a Chain recognizes, and of replays that it remembers.
 	maxHashCount = 4096
 	// maxForkedBytes limits Chain.Forked.
 	maxForkedBytes = MaxCommitBytes * 3 / 2
@@ -31,7 +31,16 @@ func (l *Link) CanFollow(revision uint64, hash Hash) bool {
 // GetOrigin identifies the decision in l, which is the same for a commit and all of its replays.
 func (l *Link) GetOrigin() Hash { return cmp.Or(l.ReplayOf, l.Hash) }
 
+// GetContentID is GetOrigin, except for a checkpoint, which holds more than the decision that it may repeat.
+func (l *Link) GetContentID() Hash {
+	if l.HasCheckpoint {
+		return l.Hash
+	}
+	return l.GetOrigin()
+}
+
 // ForkedLink is a commit that a recovery has lost, of a log that has continued differently since revision Base.
+// Only v0.4.0 reads that.
 type ForkedLink struct {
 	Link
 	Base uint64
@@ -39,7 +48,7 @@ type ForkedLink struct {
 
 // Chain is the retained part of a log. It is immutable, and its zero value is the empty log.
 type Chain struct {
-	// Links starts at a checkpoint: the one before the latest, so that a reader or a replay that is slightly behind misses no commit.
+	// Links starts at a checkpoint: the one before the latest, so that a reader that is slightly behind misses no commit.
 	Links []Link
 	// Hashes has those of the latest consecutive revisions, and ends with the head's.
 	Hashes []Hash
@@ -134,12 +143,23 @@ func (h Head) LacksCommit(revision uint64, hash Hash) bool {
 	return age < uint64(len(h.Hashes)) && h.Hashes[uint64(len(h.Hashes))-1-age] != hash
 }
 
-// SelectMissing returns the links of sequence, from another copy, that the log lacks.
+// HasCommit reports whether the log is known to have the commit with revision and hash. Every log has revision 0.
+func (h Head) HasCommit(revision uint64, hash Hash) bool {
+	return revision == 0 || !h.LacksCommit(revision, hash) && h.Revision-revision < uint64(len(h.Hashes))
+}
+
+// SelectMissing returns the links of sequence, from another copy, that the log needs to have all of its decisions.
+// If the two may have forked before the log's hashes, the result starts at a checkpoint, which stands for the links before it.
 func (h Head) SelectMissing(sequence []Link) []Link {
-	if index := slices.IndexFunc(sequence, func(link Link) bool { return h.LacksCommit(link.Revision, link.Hash) }); index >= 0 {
-		return sequence[index:]
+	for index, link := range slices.Backward(sequence) {
+		switch {
+		case h.HasCommit(link.Revision, link.Hash):
+			return sequence[index+1:]
+		case link.HasCheckpoint && link.Revision <= h.Revision && !h.LacksCommit(link.Revision, link.Hash):
+			return sequence[index:]
+		}
 	}
-	return nil
+	return sequence
 }
 
 // Merge is what a chain takes from another copy of its log. At most one field is set.
@@ -151,17 +171,20 @@ type Merge struct {
 // IsEmpty reports whether the chain already has or has replayed everything.
 func (m Merge) IsEmpty() bool { return len(m.Appended)+len(m.Forked) == 0 }
 
-// PlanMerge compares c with sequence, a result of DecodeSequence. A checkpoint that skips revisions may descend from the head or not.
-// It is appended only if isHeadRecovered says that the authority has committed nothing since a recovery.
-func (c Chain) PlanMerge(sequence []Link, isHeadRecovered bool) (merge Merge, err error) {
+// PlanMerge compares c with sequence, a result of DecodeSequence. A checkpoint that skips revisions may descend from the head or not,
+// so only an empty log appends it, unless maySkip.
+func (c Chain) PlanMerge(sequence []Link, maySkip bool) (merge Merge, err error) {
 	missing := c.GetHead().SelectMissing(sequence)
 	if len(missing) == 0 {
 		return Merge{}, nil
 	}
 	first := missing[0]
-	isNext := first.Revision == c.GetRevision()+1
-	if first.CanFollow(c.GetRevision(), c.GetHash()) && (isNext || isHeadRecovered || c.GetRevision() == 0) {
-		return Merge{Appended: missing}, nil
+	if first.CanFollow(c.GetRevision(), c.GetHash()) && (first.Revision == c.GetRevision()+1 || c.GetRevision() == 0 || maySkip) {
+		count := 1
+		for count < len(missing) && missing[count].Revision == first.Revision+uint64(count) {
+			count++
+		}
+		return Merge{Appended: missing[:count]}, nil
 	}
 	base := first.Revision - 1
 	if base > 0 && c.GetHead().LacksCommit(base, first.Previous) {
@@ -174,10 +197,11 @@ func (c Chain) PlanMerge(sequence []Link, isHeadRecovered bool) (merge Merge, er
 	byteCount := 0
 	for _, forked := range c.Forked {
 		byteCount += len(forked.Content)
-		isKnown[forked.GetOrigin()], isWaiting[forked.Hash] = true, true
+		isKnown[forked.GetOrigin()], isKnown[forked.Hash], isWaiting[forked.Hash] = true, true, true
 	}
-	// A known decision is replayed too if an unknown one follows it. That replay has no events, and shows that the two are no conflict.
-	for len(missing) > 0 && isKnown[missing[len(missing)-1].GetOrigin()] {
+	// A known decision is replayed too if an unknown one follows it. That replay has no events,
+	// and shows v0.4.0 that the two are no conflict.
+	for len(missing) > 0 && isKnown[missing[len(missing)-1].GetContentID()] {
 		missing = missing[:len(missing)-1]
 	}
 	for _, link := range missing {
@@ -230,15 +254,21 @@ func (c Chain) NeedsCheckpoint() bool {
 }
 
 // ListSequences returns everything that c holds, as the sequences to push.
-func (c Chain) ListSequences() (sequences [][]Link) {
-	if len(c.Links) > 0 {
-		sequences = append(sequences, c.Links)
+func (c Chain) ListSequences() [][]Link {
+	var forked []Link
+	for _, element := range c.Forked {
+		forked = append(forked, element.Link)
 	}
-	for index, forked := range c.Forked {
-		if index == 0 || forked.Previous != c.Forked[index-1].Hash {
+	return slices.Concat(SplitSequences(c.Links), SplitSequences(forked))
+}
+
+// SplitSequences splits links before each that does not follow the one before.
+func SplitSequences(links []Link) (sequences [][]Link) {
+	for index, link := range links {
+		if index == 0 || link.Previous != links[index-1].Hash {
 			sequences = append(sequences, nil)
 		}
-		sequences[len(sequences)-1] = append(sequences[len(sequences)-1], forked.Link)
+		sequences[len(sequences)-1] = append(sequences[len(sequences)-1], link)
 	}
 	return sequences
 }

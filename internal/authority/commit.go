@@ -1,5 +1,5 @@
 // Package authority owns the log of one authority, which is a member's enrolment or the federation: its signed, hash-chained
-// commits, the merge of two copies, and the selection of lost events to replay. It contains no I/O and reads no clock.
+// commits, the merge of two copies, and the versions that order their decisions. It contains no I/O and reads no clock.
 package authority
 
 import (
@@ -67,6 +67,8 @@ type Event struct {
 	ledger.Entry
 	// Data is opaque to the repository. A commit stores its bytes unchanged.
 	Data json.RawMessage `json:"data,omitempty"`
+	// Version is 0 in an event that has the version of its commit's time, and in one that is not committed yet.
+	Version Version `json:"version,omitempty"`
 }
 
 // Commit is one revision of a log.
@@ -74,15 +76,18 @@ type Commit struct {
 	Log      ID
 	Revision uint64
 	Previous Hash
-	// Time is the author's clock.
+	// Time is on the repository's clock, or on the author's in a commit of v0.4.0.
 	Time   time.Time
 	Events []Event
 	// Checkpoint, unless it is empty, is the encoded state before Events. Revision 1, the seed, always has one.
 	Checkpoint []byte
+	// Versions and Retained belong to Checkpoint, unless v0.4.0 has written it. See SetVersions.
+	Versions []byte
+	Retained []Event
 	// Operator is the TLS identity for which the repository wrote this commit, which the authority then does not sign.
 	Operator string
-	// ReplayOf, unless it is zero, is the origin of a decision that this commit repeats. That shared the log up to revision ReplayBase.
-	// A commit from an outbox is the first with its origin, and ReplayBase is its own revision.
+	// ReplayOf, unless it is zero, is the origin of a decision that this commit repeats. That shared the log up to revision ReplayBase,
+	// which only v0.4.0 reads. A commit from an outbox is the first with its origin, and ReplayBase is its own revision.
 	ReplayOf   Hash
 	ReplayBase uint64
 
@@ -103,8 +108,10 @@ type Fold[State any] interface {
 	// EncodeState returns a checkpoint, which must not be empty.
 	EncodeState(state State) ([]byte, error)
 	DecodeState(checkpoint []byte) (State, error)
-	// GetSubject names what event changes. A replay skips an event whose subject has changed since, unless the subject is "".
-	GetSubject(event Event) string
+	// MergeState returns current with what other has of each subject that is later there, and the union of what has no subject.
+	// compareVersions is positive for such a subject. The events, which are in effect in merged, are those that the ledger then lacks.
+	MergeState(current, other State, compareVersions func(subject string) int) (merged State, events []Event)
+	Subjects
 }
 
 // operatorKinds only restrict a member, so a replica that forges one cannot make a CA certify anything.

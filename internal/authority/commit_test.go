@@ -23,7 +23,8 @@ var (
 func newSeed() *Commit {
 	return &Commit{
 		Log: testID, Revision: 1, Time: time.UnixMicro(1).UTC(), Checkpoint: []byte("state"),
-		Events: []Event{{ledger.Entry{Kind: "custom", Router: "r1"}, []byte(`{ "opaque": 1 }`)}},
+		Events:   []Event{{ledger.Entry{Kind: "custom", Router: "r1"}, []byte(`{ "opaque": 1 }`), 2}},
+		Versions: []byte("versions"), Retained: []Event{{Entry: ledger.Entry{Kind: ledger.KindQuarantined}, Version: 1}},
 	}
 }
 

@@ -5,7 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"pathseal.example/pathseal/internal/ledger"
 )
 
 const (
@@ -13,6 +16,18 @@ const (
 	// maxRevision keeps revisions exact in JSON.
 	maxRevision = 1 << 53
 )
+
+// Commit.Versions and each of Commit.Retained are encoded as the Data of an event, because v0.4.0 ignores an unknown kind.
+const (
+	kindVersions ledger.Kind = "checkpoint_versions"
+	kindRetained ledger.Kind = "checkpoint_event"
+)
+
+// encodedEntry is an Event without its Data.
+type encodedEntry struct {
+	ledger.Entry
+	Version Version `json:"version,omitempty"`
+}
 
 var errTruncated = errors.New("commit is truncated")
 
@@ -30,16 +45,27 @@ type header struct {
 }
 
 func encodeBody(commit *Commit, publicKey []byte) ([]byte, error) {
-	if len(commit.Events) > MaxEventCount {
-		return nil, fmt.Errorf("commit has %d events; the limit is %d", len(commit.Events), MaxEventCount)
+	events := slices.Clip(commit.Events)
+	if commit.Versions != nil {
+		events = append(events, Event{Entry: ledger.Entry{Kind: kindVersions}, Data: commit.Versions})
+	}
+	for _, retained := range commit.Retained {
+		data, err := json.Marshal(retained)
+		if err != nil {
+			return nil, err
+		}
+		events = append(events, Event{Entry: ledger.Entry{Kind: kindRetained}, Data: data})
+	}
+	if len(events) > MaxEventCount {
+		return nil, fmt.Errorf("commit has %d events; the limit is %d", len(events), MaxEventCount)
 	}
 	body, err := binary.Append(nil, binary.BigEndian, header{
 		encodingVersion, commit.Log, commit.Revision, commit.Previous, commit.ReplayOf, commit.ReplayBase,
-		commit.Time.UnixMicro(), uint32(len(commit.Events)),
+		commit.Time.UnixMicro(), uint32(len(events)),
 	})
 	fields := [][]byte{[]byte(commit.Operator), publicKey, commit.Checkpoint}
-	for _, event := range commit.Events {
-		entry, entryErr := json.Marshal(event.Entry)
+	for _, event := range events {
+		entry, entryErr := json.Marshal(encodedEntry{event.Entry, event.Version})
 		err = errors.Join(err, entryErr)
 		fields = append(fields, entry, event.Data)
 	}
@@ -80,13 +106,27 @@ func decodeBody(content []byte) (commit *Commit, publicKey, signature []byte, er
 	}
 	publicKey = readField()
 	commit.Checkpoint = readField()
-	for err == nil && len(commit.Events) < int(fixed.EventCount) {
-		entry := readField()
-		event := Event{Data: readField()}
+	for count := uint32(0); err == nil && count < fixed.EventCount; count++ {
+		entry, data := readField(), readField()
 		if err == nil {
-			err = json.Unmarshal(entry, &event.Entry)
+			err = commit.addDecodedEvent(entry, data)
 		}
-		commit.Events = append(commit.Events, event)
 	}
 	return commit, publicKey, rest, err
+}
+
+func (c *Commit) addDecodedEvent(entry, data []byte) error {
+	var decoded encodedEntry
+	switch err := json.Unmarshal(entry, &decoded); {
+	case err != nil:
+		return err
+	case decoded.Kind == kindVersions && len(c.Checkpoint) > 0:
+		c.Versions = data
+	case decoded.Kind == kindRetained && len(c.Checkpoint) > 0:
+		c.Retained = append(c.Retained, Event{})
+		return json.Unmarshal(data, &c.Retained[len(c.Retained)-1])
+	default:
+		c.Events = append(c.Events, Event{decoded.Entry, data, decoded.Version})
+	}
+	return nil
 }

@@ -1,12 +1,9 @@
 package authority
 
-import "slices"
-
-// Rebaser is an optional part of a Fold, for events that change several subjects.
-type Rebaser interface {
-	// RebaseEvent returns what remains of lost after the events later, which have been committed since.
-	RebaseEvent(lost Event, later []Event) []Event
-}
+import (
+	"cmp"
+	"slices"
+)
 
 // ApplyCommits returns the state after sequence, which either follows state or has a checkpoint.
 func ApplyCommits[State any](fold Fold[State], state State, sequence []*Commit) (_ State, err error) {
@@ -25,69 +22,29 @@ func ApplyCommits[State any](fold Fold[State], state State, sequence []*Commit) 
 	return state, nil
 }
 
-// SelectReplayEvents returns those of lost, which were decided on top of revision base, that no commit of chain has superseded.
-// A decision that the fork has too, that was replayed with an earlier base, or whose origin is in predecessors overtakes nothing.
-// If chain no longer has every commit since base, each subject may have changed.
-func SelectReplayEvents[State any](
-	fold Fold[State], chain Chain, base uint64, lost []Event, predecessors ...Hash,
-) (selected []Event, err error) {
-	links := chain.ListLinksAfter(base)
-	if len(links) > 0 && links[0].Revision > base+1 {
-		return slices.DeleteFunc(slices.Clone(lost), func(event Event) bool { return fold.GetSubject(event) != "" }), nil
+// MergeCheckpoint returns state and its versions with the later decisions that the checkpoint of lost has, and their events for the ledger.
+func MergeCheckpoint[State any](fold Fold[State], state State, versions Versions, lost *Commit) (State, Versions, []Event, error) {
+	lostState, stateErr := fold.DecodeState(lost.Checkpoint)
+	lostVersions, err := lost.GetVersions(fold)
+	if err = cmp.Or(stateErr, err); err != nil {
+		return state, versions, nil, err
 	}
-	commits := make([]*Commit, len(links))
-	isEarlier := map[Hash]bool{}
-	for _, origin := range predecessors {
-		isEarlier[origin] = true
+	merged, derived := fold.MergeState(state, lostState, func(subject string) int {
+		return cmp.Compare(lostVersions.GetVersion(subject), versions.GetVersion(subject))
+	})
+	mergedVersions, events := versions.Merge(fold, lostVersions)
+	isRetained := map[string]bool{}
+	for _, event := range events {
+		isRetained[fold.GetSubject(event)] = true
 	}
-	for index, link := range links {
-		if commits[index], _, err = DecodeCommit(link.Content); err != nil {
-			return nil, err
-		}
-		if !link.ReplayOf.IsZero() && commits[index].ReplayBase <= base {
-			isEarlier[link.ReplayOf] = true
-		}
-	}
-	for _, forked := range chain.Forked {
-		isEarlier[forked.GetOrigin()] = isEarlier[forked.GetOrigin()] || forked.Base == base
-	}
-	var later []Event
-	for index, link := range links {
-		if !isEarlier[link.GetOrigin()] {
-			later = append(later, commits[index].Events...)
+	for _, event := range derived {
+		if subject := fold.GetSubject(event); subject == "" || !isRetained[subject] {
+			event.Member, event.Imported = cmp.Or(event.Member, lost.Log.ASN), true
+			event.Version = max(AssumedVersion, mergedVersions.GetVersion(subject))
+			events = append(events, event)
 		}
 	}
-	isChanged := map[string]bool{}
-	for _, event := range later {
-		isChanged[fold.GetSubject(event)] = true
-	}
-	rebaser, canRebase := fold.(Rebaser)
-	for _, event := range lost {
-		if subject := fold.GetSubject(event); subject == "" || !isChanged[subject] {
-			selected = append(selected, event)
-		} else if canRebase {
-			selected = append(selected, rebaser.RebaseEvent(event, later)...)
-		}
-	}
-	return selected, nil
-}
-
-// FindBase returns the last revision that c shares with a copy whose head had revision, hash and origin. If a recovery has lost that
-// head, its replay names the fork. Without a replay the fork is unknown, and the result is 0.
-func (c Chain) FindBase(revision uint64, hash, origin Hash) (uint64, error) {
-	if !c.GetHead().LacksCommit(revision, hash) {
-		return revision, nil
-	}
-	for _, link := range slices.Backward(c.Links) {
-		if link.ReplayOf == origin {
-			replay, _, err := DecodeCommit(link.Content)
-			if err != nil {
-				return 0, err
-			}
-			return min(replay.ReplayBase, revision), nil
-		}
-	}
-	return 0, nil
+	return merged, mergedVersions, events, nil
 }
 
 // DecodeFirstForked returns the first of c.Forked, and whether isSignerTrusted accepts it or one of its signed descendants.
@@ -112,14 +69,18 @@ func (c Chain) DecodeFirstForked(id ID, isSignerTrusted func(*Commit) bool) (fir
 	return first, false, nil
 }
 
-// ListImportedEvents returns the events as they are recorded after a recovery has lost them.
+// ListImportedEvents returns the events as they are recorded after a recovery has lost them. Each has a version.
 func (c *Commit) ListImportedEvents() []Event {
 	events := slices.Clone(c.Events)
 	for index := range events {
-		events[index].Imported = true
-		if events[index].OccurredAt.IsZero() {
-			events[index].OccurredAt = c.Time
+		event := &events[index]
+		if event.OccurredAt.IsZero() {
+			event.OccurredAt = c.Time
 		}
+		if event.Imported && !c.ReplayOf.IsZero() { // A replay by v0.4.0 keeps only this time.
+			event.Version = cmp.Or(event.Version, NewVersion(event.OccurredAt))
+		}
+		event.Imported, event.Version = true, cmp.Or(event.Version, NewVersion(c.Time))
 	}
 	return events
 }

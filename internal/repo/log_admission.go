@@ -169,6 +169,17 @@ func (s *state) checkLogQuota(id authority.ID, merge authority.Merge) error {
 	return nil
 }
 
+// maySkipTo reports whether the log takes commits, which start at a checkpoint, for descendants of its head. That is a guess, and only for
+// an authority on v0.4.0, which would discard the state of a forked checkpoint. A later release writes one with versions at its start.
+func (l logState) maySkipTo(commits []*authority.Commit, epoch uint64) bool {
+	hasVersions := func(commit *authority.Commit) bool { return commit.Versions != nil }
+	if l.CommitEpoch == epoch || len(commits) == 0 || len(l.Chain.Links) == 0 || slices.ContainsFunc(commits, hasVersions) {
+		return false
+	}
+	head, _, err := authority.DecodeCommit(l.Chain.Links[len(l.Chain.Links)-1].Content)
+	return err == nil && commits[0].Time.After(head.Time)
+}
+
 // buildLogMerge returns the next command that merges sequence, which a holder has pushed, or nil if the log lacks none of it.
 // Status 403 is final.
 func (s *state) buildLogMerge(
@@ -180,7 +191,7 @@ func (s *state) buildLogMerge(
 	commits = commits[len(commits)-len(missing):]
 	trustedCount, signerError := s.countTrustedCommits(issuers, commits, checkOperatorCommit, now)
 	commits = commits[:trustedCount]
-	merge, err := log.Chain.PlanMerge(missing[:len(commits)], log.CommitEpoch != s.Position.Epoch)
+	merge, err := log.Chain.PlanMerge(missing[:len(commits)], log.maySkipTo(commits, s.Position.Epoch))
 	switch {
 	case err != nil:
 		return nil, httpapi.Errorf(http.StatusTooManyRequests, "%w", err)
@@ -196,7 +207,10 @@ func (s *state) buildLogMerge(
 	if err := s.checkLogQuota(id, merge); err != nil {
 		return nil, err
 	}
-	commits = commits[len(commits)-len(merge.Appended):]
+	if commits = slices.Clone(commits[:len(merge.Appended)]); len(commits) > 0 && log.Chain.GetRevision() == 0 {
+		first := *commits[0] // Its retained events stand for the commits before it.
+		first.Events, commits[0] = slices.Concat(first.Retained, first.Events), &first
+	}
 	commits = commits[:countAdmissible(commits)]
 	if merge.Appended = merge.Appended[:len(commits)]; merge.IsEmpty() {
 		return nil, errLedgerEventsTooLarge

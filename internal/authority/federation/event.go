@@ -72,8 +72,10 @@ func (Fold) GetSubject(event authority.Event) string {
 	default:
 		return ""
 	}
-	return fmt.Sprintf("member/%d/%s", event.Member, part)
+	return formatSubject(event.Member, part)
 }
+
+func formatSubject(asn uint32, part string) string { return fmt.Sprintf("member/%d/%s", asn, part) }
 
 // NewSuccessorCertification returns the event that certifies key beside the member's current CA key.
 func NewSuccessorCertification(asn uint32, enrolmentSKI model.SKI, key Key, now time.Time) authority.Event {

@@ -354,7 +354,28 @@ func (s *simulation) checkReplay() {
 	}
 	delete(isChanged, "")
 	lost = slices.DeleteFunc(lost, func(event authority.Event) bool { return isChanged[Fold{}.GetSubject(event)] })
-	merged := forkedState.ApplyEvents(lost...)
+	s.checkMerge(forkedState.ApplyEvents(lost...), forkedState, lostState, recovered, isChanged)
+
+	// A copy that starts at a checkpoint has only the state, and either branch may be the one in the repository.
+	compareVersions := func(string) int { return 0 }
+	for _, pair := range [][2]State{{forkedState, lostState}, {lostState, forkedState}} {
+		merged, events := Fold{}.MergeState(pair[0], pair[1], compareVersions)
+		s.checkMerge(merged, forkedState, lostState, recovered, isChanged)
+		require.Equal(s.t, fmt.Sprint(merged), fmt.Sprint(merged.ApplyEvents(events...)), "the ledger's events have an effect")
+		repeated, events := Fold{}.MergeState(merged, pair[1], compareVersions)
+		require.Equal(s.t, fmt.Sprint(merged), fmt.Sprint(repeated), "a repeated merge has an effect")
+		require.Empty(s.t, events)
+	}
+	for _, pair := range [][2]State{{recovered, lostState}, {lostState, recovered}} {
+		merged, _ := Fold{}.MergeState(pair[0], pair[1], compareVersions)
+		for asn, expected := range s.members {
+			s.checkMember(merged.Members[asn], expected)
+			require.Equal(s.t, lostState.Members[asn].Enrolment, merged.Members[asn].Enrolment, "a merge without a fork gives other certificates")
+		}
+	}
+}
+
+func (s *simulation) checkMerge(merged, forkedState, lostState, recovered State, isChanged map[string]bool) {
 	for asn := range maps.Keys(merged.Members) {
 		member, forked := merged.Members[asn], forkedState.Members[asn]
 		for _, branch := range []Member{forked, lostState.Members[asn]} {

@@ -35,6 +35,15 @@ type Repository interface {
 type snapshot[State any] struct {
 	view  View[State]
 	chain authority.Chain
+	// versions belongs to view.State. A copy without a signer has none.
+	versions authority.Versions
+	// lacksVersions means that v0.4.0 has written the latest checkpoint.
+	lacksVersions bool
+	// lost holds the commits of earlier branches that this copy has pushed, until it has seen their replay.
+	lost []authority.Link
+	// forkedCount is the repository's at the last read, also if the copy does not read those commits.
+	forkedCount int
+	clock       repositoryClock
 	// signer has signed the last signed commit.
 	signer model.SKI
 }
@@ -84,7 +93,8 @@ func (c *logCopy[State]) loadFile(directory string) {
 	path := filepath.Join(directory, formatFileName(c.id))
 	file, frames, readErr := durable.OpenAppendFile(path, copyFormat)
 	c.file = file
-	loaded, _, err := c.extendSnapshot(c.latest, frames, trustAnySigner)
+	lost, frames := splitLostFrames(frames)
+	loaded, _, err := c.extendSnapshot(&snapshot[State]{lost: lost}, frames, trustAnySigner)
 	if err != nil {
 		file.ReplaceFrames()
 	} else {
@@ -116,8 +126,14 @@ func (c *logCopy[State]) extendSnapshot(
 	if err == nil {
 		next.view.State, err = authority.ApplyCommits(c.fold, base.view.State, commits)
 	}
+	if err == nil && c.getSigner != nil {
+		next.versions, err = base.versions.ApplyCommits(c.fold, base.view.Revision, commits)
+	}
 	for _, commit := range commits {
 		next.signer = cmp.Or(commit.Signer, next.signer)
+		if len(commit.Checkpoint) > 0 {
+			next.lacksVersions = commit.Versions == nil
+		}
 	}
 	next.chain = base.chain.Append(links...)
 	next.view.Revision = next.chain.GetRevision()
@@ -165,7 +181,7 @@ func (c *logCopy[State]) replaceSnapshot(base, next *snapshot[State], links []au
 	switch {
 	case c.file == nil:
 	case replacesFile:
-		c.file.ReplaceFrames(authority.ListContents(links, math.MaxInt)...)
+		c.file.ReplaceFrames(append(encodeLostFrames(next.lost), authority.ListContents(links, math.MaxInt)...)...)
 	default:
 		for _, link := range links {
 			c.file.AppendFrame(link.Content)
@@ -180,13 +196,20 @@ func (c *logCopy[State]) update(ctx context.Context, repository Repository, wait
 	for ; ; wait = 0 {
 		base := c.getSnapshot()
 		next, links, page, err := c.readCommits(ctx, repository, base, wait)
-		if err == nil && page.IsDiverged {
+		replacesFile := page.IsDiverged || len(base.lost) > 0 && page.ForkedCount == 0
+		switch {
+		case err != nil || !replacesFile:
+		case page.IsDiverged:
 			next, links, err = c.mergeWithRepository(ctx, repository, base, page.Head)
+		case next.isLostReplayed():
+			next.lost, links = nil, slices.Concat(c.listHistory(base.chain), links)
+		default: // Another recovery has lost them before their replay.
+			next, links, err = c.mergeWithRepository(ctx, repository, base, base.chain.GetHead())
 		}
 		if err != nil {
 			return nil, err
 		}
-		if c.replaceSnapshot(base, next, links, page.IsDiverged) {
+		if c.replaceSnapshot(base, next, links, replacesFile) {
 			return next, nil
 		}
 	}
@@ -198,11 +221,15 @@ func (c *logCopy[State]) readCommits(
 ) (next *snapshot[State], links []authority.Link, page api.LogPage, err error) {
 	read := api.LogRead{
 		Log: c.id, Revision: base.chain.GetRevision(), Hash: base.chain.GetHash(), IncludesForked: c.getSigner != nil,
-		WaitSeconds: wait.Seconds(), Epoch: base.view.Epoch, ForkedCount: len(base.chain.Forked),
+		WaitSeconds: wait.Seconds(), Epoch: base.view.Epoch, ForkedCount: base.forkedCount, CanPushCheckpoint: true,
 	}
 	var contents [][]byte
+	clock := c.getSnapshot().clock
 	for isComplete := false; !isComplete; read.WaitSeconds = 0 {
-		page, err = repository.ReadLog(ctx, read)
+		sentAt := time.Now()
+		if page, err = repository.ReadLog(ctx, read); err == nil {
+			clock = clock.observeAnswer(sentAt, page.Time)
+		}
 		if err != nil || page.IsDiverged && len(contents) == 0 {
 			return nil, nil, page, err
 		} else if page.IsDiverged {
@@ -222,7 +249,7 @@ func (c *logCopy[State]) readCommits(
 		return nil, nil, page, err
 	}
 	next.view.IsRead, next.view.Epoch, next.view.RepositoryTime = true, page.Epoch, page.Time
-	next.chain.Forked = nil
+	next.chain.Forked, next.forkedCount, next.clock = nil, page.ForkedCount, clock
 	for _, forked := range page.Forked {
 		_, link, err := authority.DecodeCommit(forked.Content)
 		if err != nil {
@@ -231,74 +258,4 @@ func (c *logCopy[State]) readCommits(
 		next.chain.Forked = append(next.chain.Forked, authority.ForkedLink{Link: link, Base: forked.Base})
 	}
 	return next, links, page, nil
-}
-
-var errRecoveredMeanwhile = errors.New("the repository was recovered during the request")
-
-// mergeWithRepository pushes the commits that head lacks, and returns the repository's log with all of its known links.
-func (c *logCopy[State]) mergeWithRepository(
-	ctx context.Context, repository Repository, base *snapshot[State], head authority.Head,
-) (*snapshot[State], []authority.Link, error) {
-	history := c.listHistory(base.chain)
-	missing := head.SelectMissing(history)
-	shared := history[:len(history)-len(missing)]
-	result, err := c.pushLinks(ctx, repository, missing)
-	if err == nil && result.Refusal != "" && c.getSigner != nil { // The last signer may be a key that this host has replaced.
-		var cover authority.Link
-		empty := authority.Commit{Log: c.id, Revision: base.chain.GetRevision() + 1, Previous: base.chain.GetHash(), Time: time.Now()}
-		if cover, err = empty.EncodeWithSecret(c.getSigner(), c.secret); err == nil {
-			result, err = c.pushLinks(ctx, repository, append(slices.Clip(missing), cover))
-		}
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	if result.Refusal != "" {
-		c.logger.Warn("lost commits discarded", "log", c.id.String(), "count", len(missing), "reason", result.Refusal)
-	} else {
-		c.logger.Info("lost commits pushed", "log", c.id.String(), "count", len(missing))
-	}
-	common, _, err := c.extendSnapshot(new(snapshot[State]), authority.ListContents(shared, math.MaxInt), trustAnySigner)
-	if err != nil {
-		return nil, nil, err
-	}
-	next, links, page, err := c.readCommits(ctx, repository, common, 0)
-	if err == nil && (page.IsDiverged || page.Epoch != result.Epoch) {
-		err = errRecoveredMeanwhile
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	if slices.Contains(next.chain.Hashes, base.chain.GetHash()) { // The repository may retain less than was pushed.
-		shared, links = history, slices.DeleteFunc(links, func(link authority.Link) bool { return link.Revision <= base.chain.GetRevision() })
-	}
-	return next, slices.Concat(shared, links), nil
-}
-
-func (c *logCopy[State]) pushLinks(
-	ctx context.Context, repository Repository, links []authority.Link,
-) (result api.LogPushResult, err error) {
-	for rest := authority.ListContents(links, math.MaxInt); len(rest) > 0 && result.Refusal == ""; {
-		push := api.LogPush{Log: c.id, Commits: rest[:authority.CountPushable(rest)]}
-		if result, err = repository.PushLog(ctx, push); err != nil {
-			return result, fmt.Errorf("push %d commits of %s that the repository has lost: %w", len(rest), c.id, err)
-		}
-		rest = rest[len(push.Commits):]
-	}
-	return result, nil
-}
-
-// listHistory returns the links of chain, after the earlier ones that the file has.
-func (c *logCopy[State]) listHistory(chain authority.Chain) []authority.Link {
-	if c.file == nil {
-		return chain.Links
-	}
-	frames, _ := c.file.ReadSavedFrames() // It returns the frames before any damage.
-	_, saved, _ := authority.DecodeSequence(c.id, frames)
-	first := chain.Links[0]
-	saved = slices.DeleteFunc(saved, func(link authority.Link) bool { return link.Revision >= first.Revision })
-	if len(saved) == 0 || !first.CanFollow(saved[len(saved)-1].Revision, saved[len(saved)-1].Hash) {
-		return chain.Links
-	}
-	return append(saved, chain.Links...)
 }

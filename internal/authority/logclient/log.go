@@ -41,6 +41,8 @@ type Options[State any] struct {
 	Secret []byte
 	// HasLease, if it is set and holds, makes Run write checkpoints, and sign the head again after a change of the key.
 	HasLease func() bool
+	// RebaseQueued, if it is set, returns what a queued event means for state, which its host may not have known.
+	RebaseQueued func(state State, queued authority.Event) []authority.Event
 	// Logger and ObserveSave, which receives the result of each write of the copy, are optional.
 	Logger      *slog.Logger
 	ObserveSave func(error)
@@ -63,6 +65,8 @@ type Change[State any] struct {
 	Events []authority.Event
 	// Seed is the state before Events. It starts a log, and is required exactly if View.Revision is 0.
 	Seed *State
+	// SeedVersions has those of the decisions in Seed that are known.
+	SeedVersions authority.Versions
 	// Objects and UploadID are as for publication.Client.PublishUpload.
 	Objects  []publication.Change
 	UploadID uint64
@@ -138,6 +142,9 @@ func (l *Log[State]) WatchView() (View[State], <-chan struct{}) {
 
 // GetHead returns the hash of the last commit that the copy has, or the zero Hash.
 func (l *Log[State]) GetHead() authority.Hash { return l.copy.getSnapshot().chain.GetHash() }
+
+// HasLostCommits reports whether the copy has pushed commits whose replay it has not seen.
+func (l *Log[State]) HasLostCommits() bool { return len(l.copy.getSnapshot().lost) > 0 }
 
 // SaveCopy returns once the copy is on disk. It is for a Log with a directory that does not Run.
 func (l *Log[State]) SaveCopy() error { return l.copy.file.Flush() }
@@ -243,8 +250,8 @@ func (l *Log[State]) writeChange(
 
 func (l *Log[State]) signChange(base *snapshot[State], change *Change[State]) (content []byte, err error) {
 	commit := authority.Commit{
-		Log: l.options.ID, Revision: base.view.Revision + 1, Previous: base.chain.GetHash(), Time: time.Now(), Events: change.Events,
-		ReplayOf: change.replayOf, ReplayBase: change.replayBase,
+		Log: l.options.ID, Revision: base.view.Revision + 1, Previous: base.chain.GetHash(), Time: base.clock.getTime(),
+		Events: change.Events, ReplayOf: change.replayOf, ReplayBase: change.replayBase,
 	}
 	switch {
 	case l.options.GetSigner == nil:
@@ -255,50 +262,36 @@ func (l *Log[State]) signChange(base *snapshot[State], change *Change[State]) (c
 		if commit.Checkpoint, err = l.options.Fold.EncodeState(*change.Seed); err != nil {
 			return nil, err
 		}
+		commit.SetVersions(change.SeedVersions)
+	}
+	if change.replayOf.IsZero() {
+		commit.Events = base.versions.AssignVersions(l.options.Fold, commit.Events, authority.NewVersion(commit.Time))
 	}
 	link, err := commit.EncodeWithSecret(l.options.GetSigner(), l.options.Secret)
 	return link.Content, err
 }
 
-// buildReplay repeats the first forked commit. One that no trusted key has signed is dismissed by a replay without events.
-func (l *Log[State]) buildReplay(base *snapshot[State]) (Change[State], error) {
-	lost, isTrusted, err := base.chain.DecodeFirstForked(l.options.ID, l.copy.isSignerTrusted)
-	if err != nil {
-		return Change[State]{}, err
-	}
-	events := lost.ListImportedEvents()
-	if !isTrusted {
-		l.options.Logger.Warn("lost commit of an unknown key discarded", "log", l.options.ID.String(), "key", lost.Signer)
-		events = nil
-	}
-	forked := base.chain.Forked[0]
-	if base.chain.HasOrigin(forked.GetOrigin()) {
-		events = nil
-	}
-	change, err := l.rebaseEvents(base, forked.Base, events)
-	change.replayOf, change.replayBase = forked.GetOrigin(), forked.Base
-	return change, err
+// WriteCheckpoint commits the state, unless the log is empty. Run does so whenever one is due.
+func (l *Log[State]) WriteCheckpoint(ctx context.Context) error {
+	_, err := l.commitSnapshot(ctx, func(base *snapshot[State]) (Change[State], error) {
+		if base.view.Revision == 0 {
+			return Change[State]{}, nil
+		}
+		return Change[State]{Seed: &base.view.State, SeedVersions: base.versions, WithoutLease: true, isForced: true}, nil
+	})
+	return err
 }
 
-func (l *Log[State]) rebaseEvents(
-	base *snapshot[State], revision uint64, events []authority.Event, predecessors ...authority.Hash,
-) (Change[State], error) {
-	selected, err := authority.SelectReplayEvents(l.options.Fold, base.chain, revision, events, predecessors...)
-	if err == nil && len(selected) < len(events) {
-		l.options.Logger.Warn("replay skips events whose subjects have changed since", "log", l.options.ID.String(),
-			"revision", revision, "count", len(events)-len(selected), "first_kind", events[0].Kind)
+// maintainLog writes a checkpoint once it is due, and lets the current key sign the head.
+func (l *Log[State]) maintainLog(ctx context.Context) error {
+	if latest := l.copy.getSnapshot(); latest.chain.NeedsCheckpoint() || latest.lacksVersions {
+		return l.WriteCheckpoint(ctx)
 	}
-	return Change[State]{Events: selected, WithoutLease: true, isForced: true}, err
-}
-
-// buildMaintenance writes a checkpoint once it is due, and lets the current key sign the head.
-func (l *Log[State]) buildMaintenance(base *snapshot[State]) (change Change[State], err error) {
-	signer, err := rpki.ComputeSKI(l.options.GetSigner().Public())
-	if base.chain.NeedsCheckpoint() {
-		change.Seed = &base.view.State
-	}
-	change.isForced = change.Seed != nil || base.view.Revision > 0 && signer != base.signer
-	return change, err
+	_, err := l.commitSnapshot(ctx, func(base *snapshot[State]) (Change[State], error) {
+		signer, err := rpki.ComputeSKI(l.options.GetSigner().Public())
+		return Change[State]{isForced: base.view.Revision > 0 && signer != base.signer}, err
+	})
+	return err
 }
 
 // Run keeps the view, the copy on disk and the repository current, until ctx ends.
@@ -312,7 +305,7 @@ func (l *Log[State]) Run(ctx context.Context) error {
 	for wait, isFailing := time.Duration(0), false; ctx.Err() == nil; {
 		_, err := l.synchronize(ctx, wait)
 		if err == nil && l.options.HasLease != nil && l.options.HasLease() {
-			_, err = l.commitSnapshot(ctx, l.buildMaintenance)
+			err = l.maintainLog(ctx)
 		}
 		if err == nil {
 			backOff.Reset()
@@ -339,6 +332,11 @@ func (NoFold) EncodeState(struct{}) ([]byte, error) { return nil, errors.ErrUnsu
 
 // DecodeState implements authority.Fold.
 func (NoFold) DecodeState([]byte) (struct{}, error) { return struct{}{}, nil }
+
+// MergeState implements authority.Fold.
+func (NoFold) MergeState(_, _ struct{}, _ func(string) int) (struct{}, []authority.Event) {
+	return struct{}{}, nil
+}
 
 // GetSubject implements authority.Fold.
 func (NoFold) GetSubject(authority.Event) string { return "" }

@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -15,8 +16,10 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/node/durable"
 )
 
@@ -30,11 +33,14 @@ type outboxFile struct {
 	Version int `json:"version"`
 	// Nonce distinguishes equal requests, because the file's hash identifies its commit.
 	Nonce string `json:"nonce"`
-	// Base, BaseHash and BaseOrigin identify the head of the copy at the decision. A recovery can reuse its revision.
+	// DecidedAt is on the repository's clock unless IsHostTime. The version of each event is the least that follows what the host knew.
+	DecidedAt  time.Time `json:"decided_at,omitzero"`
+	IsHostTime bool      `json:"is_host_time,omitempty"`
+	// Only v0.4.0 reads the next four, after a rollback. The first three identify the head of the copy at the decision.
 	Base       uint64         `json:"base"`
 	BaseHash   authority.Hash `json:"base_hash,omitzero"`
 	BaseOrigin authority.Hash `json:"base_origin,omitzero"`
-	// Predecessors are the hashes of the files that the outbox had then. Their commits are no conflict.
+	// Predecessors are the hashes of the files that the outbox had then.
 	Predecessors []authority.Hash  `json:"predecessors,omitempty"`
 	Events       []authority.Event `json:"events"`
 }
@@ -73,8 +79,13 @@ func (l *Log[State]) listOutbox() (names []string, err error) {
 }
 
 // Enqueue stores events in the outbox, from which the next Synchronize of any process on this directory commits them.
-// An event is skipped if another commit changes its subject first. After an error, also that of durable.WriteTimeout, none is committed.
+// An event is skipped if a later decision has its subject. After an error, also that of durable.WriteTimeout, none is committed.
 func (l *Log[State]) Enqueue(events ...authority.Event) error {
+	return l.EnqueueAt(time.Now(), events...)
+}
+
+// EnqueueAt is Enqueue for events that were decided at decidedAt, on the host's clock.
+func (l *Log[State]) EnqueueAt(decidedAt time.Time, events ...authority.Event) error {
 	if l.options.Directory == "" {
 		return errors.New("a log without a directory has no outbox")
 	}
@@ -86,8 +97,13 @@ func (l *Log[State]) Enqueue(events ...authority.Event) error {
 	if err != nil {
 		return err
 	}
-	head := l.copy.getShownHead() // It follows the commit of each file that was removed before the visit.
-	content, err := json.Marshal(outboxFile{outboxVersion, rand.Text(), head.Revision, head.Hash, head.GetOrigin(), predecessors, events})
+	head, known := l.copy.getShownHead(), l.copy.getSnapshot() // They follow the commit of each file that was removed before the visit.
+	content, err := json.Marshal(outboxFile{
+		Version: outboxVersion, Nonce: rand.Text(),
+		DecidedAt: known.clock.convertTime(clock.SelectEarlier(decidedAt, time.Now())), IsHostTime: !known.view.IsRead,
+		Base: head.Revision, BaseHash: head.Hash, BaseOrigin: head.GetOrigin(), Predecessors: predecessors,
+		Events: known.versions.AssignVersions(l.options.Fold, events, known.versions.GetVersion(authority.AllQueuedSubject)),
+	})
 	if err != nil {
 		return err
 	}
@@ -135,13 +151,34 @@ func (l *Log[State]) createOutboxFile(content []byte) (path string, err error) {
 	}
 }
 
-// ListQueued returns the events of the outbox, in order.
+// ListQueued returns the events of the outbox, in order and with their versions.
 func (l *Log[State]) ListQueued() (events []authority.Event, err error) {
+	var files []*outboxFile
 	err = l.visitOutbox(func(_ string, _ authority.Hash, queued *outboxFile) error {
-		events = append(events, queued.Events...)
+		files = append(files, queued)
 		return nil
 	})
-	return events, err
+	return listEvents(files, l.copy.getSnapshot().clock), err
+}
+
+// listEvents gives each event the version of its file's time, unless it needs a later one.
+func listEvents(files []*outboxFile, repository repositoryClock) (events []authority.Event) {
+	localTime := time.Now()
+	now := repository.convertTime(localTime)
+	offset := now.Sub(localTime).Round(time.Second) // The rounding keeps a version the same in each call.
+	var version authority.Version
+	for _, queued := range files {
+		decidedAt := queued.DecidedAt
+		if queued.IsHostTime {
+			decidedAt = decidedAt.Add(offset)
+		}
+		version = max(version+1, authority.NewVersion(clock.SelectEarlier(decidedAt, now)))
+		for _, event := range queued.Events {
+			event.Version = max(event.Version, version)
+			events = append(events, event)
+		}
+	}
+	return events
 }
 
 func (l *Log[State]) visitOutbox(visit func(path string, hash authority.Hash, queued *outboxFile) error) error {
@@ -159,6 +196,14 @@ func (l *Log[State]) visitOutbox(visit func(path string, hash authority.Hash, qu
 		if err == nil && queued.Version != outboxVersion {
 			err = fmt.Errorf("version is %d, expected %d", queued.Version, outboxVersion)
 		}
+		if err == nil && queued.DecidedAt.IsZero() { // v0.4.0 has written it.
+			var info fs.FileInfo
+			if info, err = os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+				continue
+			} else if err == nil {
+				queued.DecidedAt, queued.IsHostTime = info.ModTime(), true
+			}
+		}
 		if err == nil {
 			err = visit(path, sha256.Sum256(content), &queued)
 		}
@@ -169,26 +214,38 @@ func (l *Log[State]) visitOutbox(visit func(path string, hash authority.Hash, qu
 	return err
 }
 
+// drainOutbox commits the net effect of all queued files at once, so that no state between two of them takes effect.
 func (l *Log[State]) drainOutbox(ctx context.Context) error {
-	return l.visitOutbox(func(path string, hash authority.Hash, queued *outboxFile) error {
-		_, err := l.commitSnapshot(ctx, func(base *snapshot[State]) (Change[State], error) {
-			if base.chain.HasOrigin(hash) {
-				return Change[State]{}, nil
-			}
-			revision, err := base.chain.FindBase(queued.Base, queued.BaseHash, queued.BaseOrigin)
-			if err != nil {
-				return Change[State]{}, err
-			}
-			change, err := l.rebaseEvents(base, revision, queued.Events, queued.Predecessors...)
-			change.replayOf, change.replayBase = hash, base.view.Revision+1
-			return change, err
-		})
-		if err == nil {
-			err = os.Remove(path)
-		}
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return err
+	var paths []string
+	var hashes []authority.Hash
+	var files []*outboxFile
+	visitErr := l.visitOutbox(func(path string, hash authority.Hash, queued *outboxFile) error {
+		paths, hashes, files = append(paths, path), append(hashes, hash), append(files, queued)
+		return nil
 	})
+	if len(files) == 0 {
+		return visitErr
+	}
+	_, err := l.commitSnapshot(ctx, func(base *snapshot[State]) (Change[State], error) {
+		committedCount := len(files)
+		for committedCount > 0 && !base.chain.HasOrigin(hashes[committedCount-1]) {
+			committedCount--
+		}
+		if committedCount == len(files) {
+			return Change[State]{}, nil
+		}
+		events := listEvents(files[committedCount:], base.clock)
+		return Change[State]{
+			Events: l.SelectNetEffect(base.view.State, base.versions, events), WithoutLease: true, isForced: true,
+			replayOf: hashes[len(hashes)-1], replayBase: base.view.Revision + 1,
+		}, nil
+	})
+	for _, path := range paths { // The oldest goes first, because the log names only the last.
+		if err == nil {
+			if err = os.Remove(path); errors.Is(err, fs.ErrNotExist) {
+				err = nil
+			}
+		}
+	}
+	return cmp.Or(err, visitErr)
 }

@@ -1,12 +1,19 @@
 package logclient
 
 import (
+	"context"
+	"os"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/authority/logtest"
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 // submitValue queues a change and commits it, as a reload does.
@@ -56,4 +63,98 @@ func TestOutboxOfALostBranchOverridesThatBranchButNoCommitSinceTheRecovery(t *te
 	repository.Restore(backup)
 	commitEvents(t, openSynchronizedLog(t, repository), logtest.NewEvent("name", "later"))
 	require.Equal(t, logtest.Values{"name": "later", "other": "queued"}, testutil.Must(late.Synchronize(t.Context())).State)
+}
+
+func TestOutboxCommitsOnlyItsNetEffect(t *testing.T) {
+	repository := logtest.NewRepository()
+	log := openLog(repository, t.TempDir())
+	commitEvents(t, log, logtest.NewEvent("name", "correct"))
+	require.NoError(t, log.Enqueue(logtest.NewEvent("name", "mistake"), logtest.NewEvent("other", "queued")))
+	require.NoError(t, log.Enqueue(logtest.NewEvent("name", "correct")))
+	require.Equal(t, logtest.Values{"name": "correct", "other": "queued"}, testutil.Must(log.Synchronize(t.Context())).State)
+	for _, link := range repository.Snapshot()[testID].Links {
+		require.NotContains(t, string(link.Content), "mistake")
+	}
+}
+
+func TestOutboxOverridesAnEarlierCommitThatItsHostHasNotRead(t *testing.T) {
+	repository := logtest.NewRepository()
+	active := openLog(repository, "")
+	commitEvents(t, active, logtest.NewEvent("name", "initial"))
+	outdated, editedAt := openSynchronizedLog(t, repository), time.Now()
+	commitEvents(t, active, logtest.NewEvent("name", "earlier"), logtest.NewEvent("edited", "later"))
+	require.NoError(t, outdated.EnqueueAt(editedAt, logtest.NewEvent("edited", "queued"), logtest.NewEvent("new", "queued")))
+	require.NoError(t, outdated.Enqueue(logtest.NewEvent("name", "queued")))
+	for range 2 {
+		require.NoError(t, active.WriteCheckpoint(t.Context()))
+	}
+	require.Equal(t, logtest.Values{"name": "queued", "edited": "later", "new": "queued"}, testutil.Must(outdated.Synchronize(t.Context())).State)
+}
+
+func TestEventWithAllQueuedSubjectSupersedesOnlyEarlierFiles(t *testing.T) {
+	repository := logtest.NewRepository()
+	active := openLog(repository, "")
+	commitEvents(t, active, logtest.NewEvent("name", "initial"))
+	outdated := openSynchronizedLog(t, repository)
+	require.NoError(t, outdated.Enqueue(logtest.NewEvent("name", "abandoned")))
+	commitEvents(t, active, logtest.NewEvent(authority.AllQueuedSubject, "applied"))
+	require.NoError(t, outdated.Enqueue(logtest.NewEvent("other", "later")))
+	state := testutil.Must(outdated.Synchronize(t.Context())).State
+	require.Equal(t, []string{"initial", "later"}, []string{state["name"], state["other"]})
+}
+
+// offsetRepository has a clock that differs from the hosts' by offset.
+type offsetRepository struct {
+	*logtest.Repository
+	offset time.Duration
+}
+
+func (r *offsetRepository) ReadLog(ctx context.Context, read api.LogRead) (api.LogPage, error) {
+	page, err := r.Repository.ReadLog(ctx, read)
+	page.Time = page.Time.Add(r.offset)
+	return page, err
+}
+
+func TestOutboxOrdersByTheRepositorysClock(t *testing.T) {
+	for _, offset := range []time.Duration{-5 * time.Hour, 5 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			repository := &offsetRepository{logtest.NewRepository(), offset}
+			active := openLog(repository, "")
+			commitEvents(t, active, logtest.NewEvent("first", "committed"))
+			for _, host := range []*Log[logtest.Values]{openSynchronizedLog(t, repository), openLog(repository, t.TempDir())} {
+				time.Sleep(time.Minute)
+				commitEvents(t, active, logtest.NewEvent("first", "committed"))
+				time.Sleep(time.Minute)
+				require.NoError(t, host.Enqueue(logtest.NewEvent("first", "queued"), logtest.NewEvent("second", "queued")))
+				time.Sleep(time.Minute)
+				commitEvents(t, active, logtest.NewEvent("second", "committed"))
+				require.Equal(t, logtest.Values{"first": "queued", "second": "committed"}, testutil.Must(host.Synchronize(t.Context())).State)
+			}
+		})
+	}
+}
+
+func TestDecisionOverridesAKnownOneWithAFutureVersion(t *testing.T) {
+	repository := &offsetRepository{logtest.NewRepository(), 1000 * time.Hour}
+	commitEvents(t, openLog(repository, ""), logtest.NewEvent("name", "future"), logtest.NewEvent(authority.AllQueuedSubject, "future"))
+	repository.offset = 0
+	log := openSynchronizedLog(t, repository)
+	submitValue(t, log, "name", "queued")
+	submitValue(t, log, "other", "queued")
+	backup := repository.Snapshot()
+	commitEvents(t, log, logtest.NewEvent("name", "lost"))
+	repository.Restore(backup)
+	commitEvents(t, openLog(repository, ""), logtest.NewEvent("fork", "value"))
+	require.Equal(t, "lost", testutil.Must(log.Synchronize(t.Context())).State["name"])
+}
+
+func TestOutboxFileOfV040HasTheTimeOfItsLastWrite(t *testing.T) {
+	repository, directory := logtest.NewRepository(), t.TempDir()
+	log := openLog(repository, directory)
+	commitEvents(t, log, logtest.NewEvent("name", "later"))
+	path := filepath.Join(directory, log.getOutboxPrefix()+"000000000001"+outboxExtension)
+	require.NoError(t, os.WriteFile(path, []byte(`{"version":1,"nonce":"N","base":0,"events":[`+
+		`{"kind":"value_set","member":0,"reason":"queued","router":"name"},{"kind":"value_set","member":0,"reason":"queued","router":"other"}]}`), 0o600))
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+	require.Equal(t, logtest.Values{"name": "later", "other": "queued"}, testutil.Must(log.Synchronize(t.Context())).State)
 }

@@ -41,6 +41,18 @@ func (Fold) DecodeState(checkpoint []byte) (state Values, err error) {
 	return state, err
 }
 
+// MergeState implements authority.Fold.
+func (Fold) MergeState(current, other Values, compareVersions func(string) int) (Values, []authority.Event) {
+	merged := Values{}
+	maps.Copy(merged, current)
+	for name, value := range other {
+		if current[name] == "" || compareVersions(name) > 0 {
+			merged[name] = value
+		}
+	}
+	return merged, nil
+}
+
 // GetSubject implements authority.Fold.
 func (Fold) GetSubject(event authority.Event) string {
 	if event.Cause != "" {

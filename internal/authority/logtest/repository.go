@@ -18,17 +18,15 @@ type Disk map[authority.ID]authority.Chain
 
 // Repository implements logclient.Repository. It is safe for concurrent use.
 type Repository struct {
-	mutex sync.Mutex
-	logs  Disk
-	epoch uint64
-	// hasCommitted holds the logs with a commit in this epoch.
-	hasCommitted map[authority.ID]bool
-	changed      chan struct{}
+	mutex   sync.Mutex
+	logs    Disk
+	epoch   uint64
+	changed chan struct{}
 }
 
 // NewRepository returns an empty repository in epoch 1.
 func NewRepository() *Repository {
-	return &Repository{logs: Disk{}, epoch: 1, hasCommitted: map[authority.ID]bool{}, changed: make(chan struct{})}
+	return &Repository{logs: Disk{}, epoch: 1, changed: make(chan struct{})}
 }
 
 // Snapshot returns the current content.
@@ -42,7 +40,7 @@ func (r *Repository) Snapshot() Disk {
 func (r *Repository) Restore(disk Disk) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.logs, r.hasCommitted = maps.Clone(disk), map[authority.ID]bool{}
+	r.logs = maps.Clone(disk)
 	r.epoch++
 	r.notifyReaders()
 }
@@ -78,7 +76,7 @@ func (r *Repository) WriteLog(_ context.Context, write publication.LogWrite) (pu
 	}
 	_, link, err := authority.DecodeCommit(write.Commit)
 	if err == nil {
-		r.logs[write.Log], r.hasCommitted[write.Log] = r.logs[write.Log].Append(link), true
+		r.logs[write.Log] = r.logs[write.Log].Append(link)
 		r.notifyReaders()
 	}
 	return result, err
@@ -89,11 +87,10 @@ func (r *Repository) PushLog(_ context.Context, push api.LogPush) (api.LogPushRe
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	_, links, err := authority.DecodeSequence(push.Log, push.Commits)
-	if err != nil {
-		return api.LogPushResult{}, err
+	for merge := (authority.Merge{Appended: links}); err == nil && !merge.IsEmpty(); {
+		merge, err = r.logs[push.Log].PlanMerge(links, false)
+		r.logs[push.Log] = r.logs[push.Log].ApplyMerge(merge)
 	}
-	merge, err := r.logs[push.Log].PlanMerge(links, !r.hasCommitted[push.Log])
-	r.logs[push.Log] = r.logs[push.Log].ApplyMerge(merge)
 	r.notifyReaders()
 	return api.LogPushResult{Epoch: r.epoch}, err
 }

@@ -75,9 +75,7 @@ func (a Author) ChangeASPA(record aspa.Record) authority.Event {
 	return newEvent(a.newEntry(KindASPAChanged, ""), record)
 }
 
-func getASPASubject(event authority.Event) string {
-	return fmt.Sprint("aspa/", decodeData[aspa.Record](event).Customer)
-}
+func formatASPASubject(customer uint32) string { return fmt.Sprint("aspa/", customer) }
 
 // planASPAs is PlanReload for the ASPAs. A table that state lacks is submitted as a whole, because a part would reject routes.
 func (a Author) planASPAs(state, applied, file ASPAs) (events []authority.Event) {
@@ -87,21 +85,22 @@ func (a Author) planASPAs(state, applied, file ASPAs) (events []authority.Event)
 		}
 	}
 	for _, item := range file {
-		previous, current := applied.GetRecord(item.Customer), state.GetRecord(item.Customer)
-		if previous.Equal(item.Record) {
-			continue
+		if previous := applied.GetRecord(item.Customer); !previous.Equal(item.Record) {
+			events = append(events, a.editASPA(state, previous, item.Record))
 		}
-		next := item.Record
-		if len(current.Providers) > 0 {
-			next = current.RemoveProviders(previous.RemoveProviders(item.Providers).Providers).
-				AddProviders(item.RemoveProviders(previous.Providers).Providers)
-		}
-		if next.Validate() != nil {
-			next = item.Record
-		}
-		events = append(events, a.ChangeASPA(next))
 	}
 	return events
+}
+
+// mergeASPA returns the record of state with the difference from previous to next, or next if that gives no valid record.
+func mergeASPA(state ASPAs, previous, next aspa.Record) aspa.Record {
+	current := state.GetRecord(next.Customer)
+	merged := current.RemoveProviders(previous.RemoveProviders(next.Providers).Providers).
+		AddProviders(next.RemoveProviders(previous.Providers).Providers)
+	if len(current.Providers) == 0 || merged.Validate() != nil {
+		return next
+	}
+	return merged
 }
 
 // addStartProviders returns applied with the providers that file has gained for an ASPA of state. Any other change can reject

@@ -29,7 +29,7 @@ type Version struct {
 func (a Author) PlanReload(state State, applied, file Version) (events []authority.Event) {
 	for _, router := range file.Routers {
 		if previous, _ := applied.Routers.FindRouter(router.Name); previous != router {
-			events = append(events, a.EnrolRouter(mergeRouter(state, previous, router))...)
+			events = append(events, a.editRouter(state, previous, router)...)
 		}
 	}
 	for _, name := range listRemovedNames(state, applied, file) {

@@ -7,6 +7,7 @@ import (
 
 	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/rpki/aspa"
 )
 
 // Fold implements authority.Fold.
@@ -85,31 +86,15 @@ func (Fold) DecodeState(checkpoint []byte) (state State, err error) {
 func (Fold) GetSubject(event authority.Event) string {
 	switch event.Kind {
 	case KindRouterEnrolled, ledger.KindRecommissioned, ledger.KindDecommissioned:
-		return "router/" + event.Router
+		return routerSubjectPrefix + event.Router
 	case ledger.KindQuarantined, ledger.KindQuarantineLifted:
 		return "quarantine/" + event.Router
 	case ledger.KindFrozen, ledger.KindUnfrozen:
-		return "freeze"
-	case KindROAsChanged:
-		return "roas"
+		return freezeSubject
+	case kindConfigurationApplied:
+		return authority.AllQueuedSubject
 	case KindASPAChanged:
-		return getASPASubject(event)
+		return formatASPASubject(decodeData[aspa.Record](event).Customer)
 	}
 	return ""
-}
-
-// RebaseEvent implements authority.Rebaser. It keeps the ROA payloads of lost that no later event names.
-func (Fold) RebaseEvent(lost authority.Event, later []authority.Event) []authority.Event {
-	if lost.Kind != KindROAsChanged {
-		return nil
-	}
-	change := decodeData[roaChange](lost)
-	for _, event := range later {
-		if event.Kind == KindROAsChanged {
-			other := decodeData[roaChange](event)
-			named := other.Added.AddPayloads(other.Removed)
-			change.Added, change.Removed = change.Added.RemovePayloads(named), change.Removed.RemovePayloads(named)
-		}
-	}
-	return Author{Member: lost.Member, Actor: lost.Actor}.changeROAs(change)
 }

@@ -221,9 +221,9 @@ func TestReplayOfLostROAChangesMatchesAModel(t *testing.T) {
 		base, lost, applied, later := drawROAs(), drawROAs(), drawROAs(), drawROAs()
 		laterEvents := configuration.PlanReload(State{}, Version{ROAs: applied}, Version{ROAs: later})
 		state := State{ROAs: base}.ApplyEvents(laterEvents)
-		for _, event := range configuration.PlanReload(State{}, Version{ROAs: base}, Version{ROAs: lost}) {
-			state = state.ApplyEvents(Fold{}.RebaseEvent(event, laterEvents))
-		}
+		versions := authority.Versions{}.ApplyEvents(Fold{}, authority.Versions{}.AssignVersions(Fold{}, laterEvents, 20))
+		lostEvents := authority.Versions{}.AssignVersions(Fold{}, configuration.PlanReload(State{}, Version{ROAs: base}, Version{ROAs: lost}), 10)
+		state = state.ApplyEvents(versions.SelectLater(Fold{}, lostEvents...))
 		for _, payload := range testPayloads {
 			expected := slices.Contains(later, payload)
 			if expected == slices.Contains(applied, payload) {

@@ -1,10 +1,12 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -76,8 +78,9 @@ func openHostLog(n *ca.Node) (h *hostLog, err error) {
 		ID: authority.ID{ASN: n.Settings.ASN, Enrolment: n.GetEnrolmentSKI()}, Fold: memberlog.Fold{}, Repository: n.Repository,
 		Cycle: model.Cycle(n.Settings.Cycle), Directory: n.Settings.DataDirectory.String(), Logger: n.Daemon.Logger,
 		GetSigner: n.GetLogSigner, IsTrustedKey: n.IsOwnKey, Secret: ca.LoadLogSecret(n.Settings.KeyFile.String()),
-		HasLease:    func() bool { return n.Lease.GetStatus().State == api.LeaseActive },
-		ObserveSave: func(err error) { ca.SetErrorAlarm(n.Daemon.Alarms, alarmLogNotSaved, daemon.SeverityWarning, err) },
+		RebaseQueued: memberlog.RebaseQueued,
+		HasLease:     func() bool { return n.Lease.GetStatus().State == api.LeaseActive },
+		ObserveSave:  func(err error) { ca.SetErrorAlarm(n.Daemon.Alarms, alarmLogNotSaved, daemon.SeverityWarning, err) },
 	})
 	if err != nil {
 		return nil, err
@@ -96,11 +99,22 @@ func openHostLog(n *ca.Node) (h *hostLog, err error) {
 		h.applied = ca.AppliedVersion{EnrolmentSKI: n.GetEnrolmentSKI(), Version: file}
 	}
 	// A full disk must not keep a CA from starting. The next reload submits the same events.
-	if err := h.submitEvents(h.author.PlanStart(h.predictState(), h.applied.Version, file)); err != nil {
+	events, next := h.author.PlanStart(h.predictState(), h.applied.Version, file)
+	if err := h.submitEvents(findEditTime(n), events, next); err != nil {
 		ca.SetErrorAlarm(n.Daemon.Alarms, alarmConfigNotSaved, daemon.SeverityCritical, err)
 	}
 	httpapi.HandleQuery(n.Daemon.Mux, "POST "+api.PathConfigApply, httpapi.AllowSameNetwork(identity.RoleOperator), h.handleReplacement)
 	return h, nil
+}
+
+// findEditTime returns when the configuration was last written. What a start submits was decided then, perhaps long ago.
+func findEditTime(n *ca.Node) (editedAt time.Time) {
+	for _, path := range []string{n.ConfigPath, n.GetLoadedConfig().ROAFile.String()} {
+		if info, err := os.Stat(path); err == nil {
+			editedAt = clock.SelectLater(editedAt, info.ModTime())
+		}
+	}
+	return cmp.Or(editedAt, time.Now())
 }
 
 // listTasks returns the tasks that every host runs.
@@ -115,13 +129,16 @@ func (h *hostLog) listTasks() []func(context.Context) error {
 func (h *hostLog) predictState() memberlog.State {
 	queued, _ := h.ListQueued() // runSubmissions reports a damaged outbox.
 	state, _ := h.getState()
+	if h.isImported() {
+		return state
+	}
 	return state.ApplyEvents(queued)
 }
 
 // submitEvents queues events, and then records next as applied. It requires the mutex.
-func (h *hostLog) submitEvents(events []authority.Event, next memberlog.Version) error {
+func (h *hostLog) submitEvents(decidedAt time.Time, events []authority.Event, next memberlog.Version) error {
 	if len(events) > 0 {
-		if err := h.enqueueEvents(events...); err != nil {
+		if err := h.enqueueEvents(decidedAt, events...); err != nil {
 			return fmt.Errorf("queue the changes of the configuration: %w", err)
 		}
 	}
@@ -131,10 +148,10 @@ func (h *hostLog) submitEvents(events []authority.Event, next memberlog.Version)
 	return nil
 }
 
-func (h *hostLog) enqueueEvents(events ...authority.Event) error {
-	err := h.Enqueue(events...)
+func (h *hostLog) enqueueEvents(decidedAt time.Time, events ...authority.Event) error {
+	err := h.EnqueueAt(decidedAt, events...)
 	if err == nil {
-		h.unseeded.addEvents(events...)
+		h.addUnseededEvents(events)
 		notify.Send(h.queued)
 	}
 	return err
@@ -149,7 +166,7 @@ func (h *hostLog) applyReload(ctx context.Context, file memberlog.Version) error
 	if err := h.checkASPAEvents(ctx, state, events); err != nil {
 		return err
 	}
-	if err := h.submitEvents(events, file); err != nil {
+	if err := h.submitEvents(time.Now(), events, file); err != nil {
 		return err
 	}
 	h.file.Store(&file)
@@ -194,7 +211,8 @@ func (h *hostLog) handleReplacement(request *http.Request) (api.ConfigChanges, e
 	}
 	changes := api.ConfigChanges{Changes: append([]string{}, memberlog.DescribeDifferences(state, file)...)}
 	h.node.Daemon.Logger.Info("configuration applied", "actor", httpapi.GetCaller(request).String(), "change_count", len(changes.Changes))
-	if err := h.submitEvents(events, file); err != nil {
+	events = append(events, h.author.ConfirmItems(state.ApplyEvents(events), file)...)
+	if err := h.submitEvents(time.Now(), events, file); err != nil {
 		return api.ConfigChanges{}, httpapi.Errorf(http.StatusInsufficientStorage, "%w", err)
 	}
 	if !h.waitForOutbox(request.Context(), ca.RecordTimeout) {

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/rollover"
@@ -46,6 +47,8 @@ type memberState struct {
 	// Undelivered is not in the record.
 	Undelivered undeliveredKeys            `json:"undelivered,omitzero"`
 	Routers     map[string]*rollover.State `json:"routers"`
+	// Versions is only in the record, and only until the log starts.
+	Versions map[string]authority.Version `json:"versions,omitempty"`
 }
 
 func (m *member) createEmptyState() memberState {
@@ -133,11 +136,13 @@ func (m *member) updateRecord() {
 		return
 	}
 	record := m.createEmptyState()
+	record.Versions = m.log.listRecordedVersions()
 	lease := m.Lease.GetLease().LeaseID
 	for name, router := range m.routers {
 		record.Routers[name] = router.machine.UpdateRecord(lease, max(1, historyBudget/len(m.routers)))
 	}
-	if m.record != nil && m.record.releasedFreeze == record.releasedFreeze && maps.Equal(m.record.Routers, record.Routers) {
+	if m.record != nil && m.record.releasedFreeze == record.releasedFreeze && maps.Equal(m.record.Routers, record.Routers) &&
+		maps.Equal(m.record.Versions, record.Versions) {
 		return
 	}
 	m.recordCount++

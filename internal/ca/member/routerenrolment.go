@@ -84,6 +84,9 @@ func (m *member) enrolUnknownRouters(ctx context.Context) error {
 	if len(events) == 0 {
 		return nil
 	}
+	for index := range events {
+		events[index].Version = authority.AssumedVersion // A holder may still return the router's removal.
+	}
 	events[0].Basis = decisions.Position
 	return m.log.commitRequest(ctx, events...)
 }

@@ -151,7 +151,8 @@ func (m *member) recoverState(ctx context.Context, readBack publisher.ReadBack, 
 	if err := m.Ledger.Synchronize(ctx); err != nil { // The log may have restored entries.
 		return err
 	}
-	m.log.importState(readLocked(m, func() map[string]rollover.Enrolment { return m.listEnrolments(record, readBack.IsTakeover) }), readBack)
+	enrolments := readLocked(m, func() map[string]rollover.Enrolment { return m.listEnrolments(record, readBack.IsTakeover) })
+	m.log.importState(enrolments, record.Versions, readBack)
 	if readLocked(m, func() bool { return m.recovered }) {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -23,18 +24,73 @@ import (
 // unseededState stands in for the log until the CA has seeded it, which waits until every replica is upgraded from v0.3.0.
 type unseededState struct {
 	mutex sync.Mutex
-	// imported is nil before the first read-back. It includes the outbox as of then.
+	// imported is nil before the first read-back. It includes the outbox.
 	imported *memberlog.State
-	// events have been decided since. The seed commits importEvents, and the outbox the others.
-	events, importEvents []authority.Event
+	// versions has those of the routers, the ROAs and the ledger's freeze. They keep an outbox from undoing a later decision.
+	versions map[string]authority.Version
+	// importEvents are in effect in imported, and the seed commits them.
+	importEvents []authority.Event
 }
 
-func (u *unseededState) addEvents(events ...authority.Event) {
+// maxRecordedVersionCount bounds the versions in the member's record.
+const maxRecordedVersionCount = 8192
+
+// addVersions omits the events whose effect only their own outbox has, so that they apply at each start.
+func (u *unseededState) addVersions(events []authority.Event) {
+	for _, event := range events {
+		if event.Kind != memberlog.KindASPAChanged && event.Kind != ledger.KindFrozen {
+			for _, subject := range authority.ListSubjects(memberlog.Fold{}, event) {
+				u.versions[subject] = max(u.versions[subject], event.Version)
+			}
+		}
+	}
+	delete(u.versions, authority.AllQueuedSubject)
+}
+
+// dropImportEvents keeps the seed from undoing the events later.
+func (u *unseededState) dropImportEvents(later []authority.Event) {
+	getSubject := memberlog.Fold{}.GetSubject
+	u.importEvents = slices.DeleteFunc(u.importEvents, func(event authority.Event) bool {
+		return slices.ContainsFunc(later, func(other authority.Event) bool { return getSubject(other) == getSubject(event) })
+	})
+}
+
+// addUnseededEvents applies events, which the outbox has just stored, unless there is a log.
+func (h *hostLog) addUnseededEvents(events []authority.Event) {
+	if !h.isImported() {
+		return
+	}
+	queued, _ := h.ListQueued() // Log.Run reports a damaged outbox.
+	u := &h.unseeded
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.imported != nil {
-		u.events = append(u.events, events...)
+		u.imported = new(u.imported.ApplyEvents(events))
+		u.addVersions(queued[max(0, len(queued)-len(events)):])
+		u.dropImportEvents(events)
 	}
+}
+
+// isImported reports whether the unseeded state is in use.
+func (h *hostLog) isImported() bool {
+	h.unseeded.mutex.Lock()
+	defer h.unseeded.mutex.Unlock()
+	return h.unseeded.imported != nil && h.GetView().Revision == 0
+}
+
+// listRecordedVersions returns the latest versions of the unseeded state, for the CA that takes over.
+func (h *hostLog) listRecordedVersions() map[string]authority.Version {
+	if !h.isImported() {
+		return nil
+	}
+	h.unseeded.mutex.Lock()
+	defer h.unseeded.mutex.Unlock()
+	versions := maps.Clone(h.unseeded.versions)
+	if len(versions) > maxRecordedVersionCount {
+		dropped := slices.Sorted(maps.Values(versions))[len(versions)-maxRecordedVersionCount-1]
+		maps.DeleteFunc(versions, func(_ string, version authority.Version) bool { return version <= dropped })
+	}
+	return versions
 }
 
 // getState returns the member's state. isKnown is false while the host has neither a part of the log nor a state to seed it with.
@@ -43,19 +99,19 @@ func (h *hostLog) getState() (state memberlog.State, isKnown bool) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if view := h.GetView(); view.Revision > 0 {
-		u.imported, u.events = nil, nil
+		u.imported, u.versions = nil, nil
 		return view.State, true
 	} else if u.imported == nil {
 		file := h.file.Load()
 		return memberlog.State{Routers: file.Routers, ROAs: file.ROAs}, false
 	}
-	*u.imported, u.events = u.imported.ApplyEvents(u.events), nil
 	return *u.imported, true
 }
 
 // importState sets the seed, unless there is a log: the state of a CA of v0.3.0, or the file of a new enrolment.
 // enrolments is from the record or the disk. After a takeover, the file may be outdated and adds only routers.
-func (h *hostLog) importState(enrolments map[string]rollover.Enrolment, readBack publisher.ReadBack) {
+// recorded is the last result of listRecordedVersions at any host, unless a CA of v0.3.0 has written the record since.
+func (h *hostLog) importState(enrolments map[string]rollover.Enrolment, recorded map[string]authority.Version, readBack publisher.ReadBack) {
 	if _, isKnown := h.getState(); isKnown {
 		return
 	}
@@ -102,13 +158,41 @@ func (h *hostLog) importState(enrolments map[string]rollover.Enrolment, readBack
 	} else if isFrozen := file.Freeze && !isInherited; isFrozen || freeze.IsSet() {
 		events = append(events, h.author.SetFreeze(isFrozen))
 	}
+	for index := range events {
+		events[index].Version = authority.AssumedVersion
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	queued, _ := h.ListQueued() // Log.Run reports a damaged outbox.
-	h.unseeded.mutex.Lock()
-	defer h.unseeded.mutex.Unlock()
-	h.unseeded.imported, h.unseeded.importEvents = new(state.ApplyEvents(slices.Concat(events, queued))), events
+	u := &h.unseeded
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.versions = listLedgerVersions(decisions, member)
+	for subject, version := range recorded {
+		u.versions[subject] = max(u.versions[subject], version)
+	}
+	for _, subject := range memberlog.ListRevertedSubjects(queued, *file) { // v0.3.0 has applied this file after a rollback.
+		u.versions[subject] = max(u.versions[subject], queued[len(queued)-1].Version+1)
+	}
+	state = state.ApplyEvents(events)
+	net := h.SelectNetEffect(state, authority.NewVersions(u.versions), queued)
+	u.addVersions(net)
+	u.imported, u.importEvents = new(state.ApplyEvents(net)), events
+	u.dropImportEvents(net)
 	notify.Send(h.changed)
+}
+
+// listLedgerVersions returns the versions of the decisions that the ledger has about the current enrolment of member.
+func listLedgerVersions(decisions *ledger.State, member ledger.Member) map[string]authority.Version {
+	versions := map[string]authority.Version{}
+	entries, _ := decisions.ListEntries(ledger.Query{
+		After: member.Certification.Position, Member: member.ASN,
+		Kinds: []ledger.Kind{ledger.KindDecommissioned, ledger.KindRecommissioned, ledger.KindFrozen, ledger.KindUnfrozen},
+	}, math.MaxInt)
+	for _, entry := range entries {
+		versions[memberlog.Fold{}.GetSubject(authority.Event{Entry: entry})] = authority.NewVersion(entry.GetEventTime())
+	}
+	return versions
 }
 
 // addSeed makes change start the log.
@@ -116,7 +200,8 @@ func (h *hostLog) addSeed(change *logclient.Change[memberlog.State]) {
 	state, _ := h.getState()
 	h.unseeded.mutex.Lock()
 	defer h.unseeded.mutex.Unlock()
-	change.Seed, change.Events = &state, slices.Concat(h.unseeded.importEvents, change.Events)
+	change.Seed, change.SeedVersions = &state, authority.NewVersions(h.unseeded.versions)
+	change.Events = slices.Concat(h.unseeded.importEvents, change.Events)
 }
 
 // writeWithoutLog applies change through the separate requests of v0.3.0.

@@ -135,7 +135,8 @@ func (n *network) mergeWithRepository(ctx context.Context, listed api.NetworkInd
 		n.openLog(listed.Log)
 	}
 	for id, log := range n.logs { // The repository refuses that of an earlier enrolment, which is then empty.
-		if head := log.GetHead(); id == listed.Log && head != listed.Head || id != listed.Log && !head.IsZero() {
+		head := log.GetHead()
+		if id == listed.Log && head != listed.Head || id != listed.Log && !head.IsZero() || log.HasLostCommits() {
 			_, logErr := log.Synchronize(ctx)
 			err, n.isUnsaved = errors.Join(err, logErr), true
 		}

@@ -27,6 +27,8 @@ type LogRead struct {
 	ForkedCount int     `json:"forked_count,omitempty"`
 	// IncludesForked asks for LogPage.Forked.
 	IncludesForked bool `json:"includes_forked,omitempty"`
+	// CanPushCheckpoint asks for LogPage.IsDiverged also if the head precedes the log's hashes. v0.4.0 could not resolve that.
+	CanPushCheckpoint bool `json:"can_push_checkpoint,omitempty"`
 }
 
 // LogPage is the answer to a LogRead, from a quorum-confirmed read.
@@ -53,7 +55,7 @@ type ForkedCommit struct {
 // BuildPage returns the answer to r from chain.
 func (r *LogRead) BuildPage(chain authority.Chain, epoch uint64, now time.Time) LogPage {
 	page := LogPage{Epoch: epoch, Time: now, Head: chain.GetHead(), ForkedCount: len(chain.Forked)}
-	page.IsDiverged = page.Head.LacksCommit(r.Revision, r.Hash)
+	page.IsDiverged = page.Head.LacksCommit(r.Revision, r.Hash) || r.CanPushCheckpoint && !page.Head.HasCommit(r.Revision, r.Hash)
 	if page.IsDiverged {
 		return page
 	}

@@ -1,0 +1,38 @@
+package logclient
+
+import (
+	"slices"
+
+	"pathseal.example/pathseal/internal/authority"
+)
+
+// SelectNetEffect returns the last of the queued events about each subject, unless state, with versions, has a later decision about it.
+func (l *Log[State]) SelectNetEffect(state State, versions authority.Versions, queued []authority.Event) (net []authority.Event) {
+	fold := l.options.Fold
+	var applied []authority.Event
+	for _, event := range queued {
+		selected := authority.SelectSubjects(fold, event, func(subject string) bool {
+			return event.Version >= max(versions.GetVersion(subject), versions.GetVersion(authority.AllQueuedSubject))
+		})
+		if len(selected) == 0 {
+			l.options.Logger.Warn("a later decision has superseded a queued change", "log", l.options.ID.String(), "kind", event.Kind,
+				"router", event.Router)
+		} else if l.options.RebaseQueued != nil {
+			selected = l.options.RebaseQueued(state, selected[0])
+			state = fold.ApplyCommit(state, &authority.Commit{Events: selected})
+		}
+		applied = append(applied, selected...)
+	}
+	// The events of one decision have one version, and may share a subject.
+	lastVersions := map[string]authority.Version{}
+	for _, event := range slices.Backward(applied) {
+		net = append(net, authority.SelectSubjects(fold, event, func(subject string) bool {
+			if lastVersions[subject] == 0 {
+				lastVersions[subject] = event.Version
+			}
+			return lastVersions[subject] == event.Version
+		})...)
+	}
+	slices.Reverse(net)
+	return net
+}
