@@ -93,6 +93,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [authority-logs](authority-logs.md) | One signed log per authority, one write per step, and holders that push what a recovery has lost | An emergency: 19 to 31 serial fsyncs to 6; a recovery needs no CA |
 | [replaced-signers](replaced-signers.md) | A MAC lets a CA trust its own commits under a replaced key; Raft entries are not verified | A replica cannot dictate a CA's state, alone or with a leaked first key |
 | [hosted-cas](hosted-cas.md) | Each hosted member is an ordinary CA without listeners; one long-poll and one lease for the process | An idle member costs no request; a takeover starts every CA |
+| [subject-versions](subject-versions.md) | Logs merge by subject and version, and an outbox commits its net effect | A merge needs no history |
 | [member-log](member-log.md) | A member's state is a fold over its log, and a file submits only its differences | An emergency: 12 Raft entries to 3; no takeover undoes a ROA |
 | [federation-log](federation-log.md) | Certificates, TLS revocations and retained origins follow from the federation's log | A command is one commit from any host; eight known issues end |
 | [ca-publication](ca-publication.md) | One end-entity key per hour; compact reports | A publication takes 1/18 of the CPU time |

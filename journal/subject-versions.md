@@ -34,7 +34,8 @@ An event that only fills a gap, such as the enrolment of a file's router that no
 
 `internal/repo/log_merge_test.go` runs both real folds, the client and the repository's state machine against a model that has only a list of decisions and the set
 that has reached each holder. Its operations are commands, reloads, checkpoints, crashes, empty and restored directories, recoveries, rollbacks and resizes.
-The design was not modelled separately before it was built; this test was written beside it. RESULTS
+The design was not modelled separately before it was built; this test was written beside it.
+On the merge of v0.4.0, 7 of its 8 seeds fail for a member's log and 4 of 8 for the federation's. Now 150 of 150 pass for each.
 
 What the tests found in the first version:
 
@@ -55,7 +56,16 @@ an event's entry, and a checkpoint's versions and retained events are events of 
 
 ## Cost
 
-COST
+A member that has changed 200,000 consecutive ROA payloads since its seed, in three runs on a busy machine:
+
+| | Added by the versions |
+|---|---|
+| A checkpoint of 1.6 MB | 0.48 MB, and 0.15 to 0.18 s of CPU with the state |
+| Memory of each of its CAs | 11.8 MB |
+| The commit of all 200,000 | 0.24 to 0.29 s of CPU |
+| A later commit of one payload | 1.5 to 1.8 ms |
+
+Each event with a subject has 27 more bytes, and each authority writes one checkpoint at its upgrade.
 
 A checkpoint keeps 262,144 versions. Beyond that, the oldest become one upper bound for all unlisted subjects, as in a checkpoint of v0.4.0.
 A lost checkpoint, and the ledger entries of the commits after it, now take effect only once a CA of its authority runs.

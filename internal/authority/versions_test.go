@@ -24,7 +24,8 @@ func TestCheckpointReplacesTheOldestVersionsByAnUpperBound(t *testing.T) {
 	commit.SetVersions(NewVersions(bySubject))
 	versions := testutil.Must(commit.GetVersions(routerSubjects{}))
 	require.Len(t, versions.bySubject, maxSubjectCount)
-	require.Equal(t, []Version{5, 5, 9}, []Version{versions.GetVersion("oldest"), versions.GetVersion("unknown"), versions.GetVersion("latest")})
+	require.Equal(t, []Version{5, 5, 9},
+		[]Version{versions.GetVersion("oldest"), versions.GetVersion("unknown"), versions.GetVersion("latest")})
 }
 
 func TestCheckpointOfV040HidesNoLostQuarantine(t *testing.T) {
@@ -42,7 +43,8 @@ func TestCopyFromBeforeTheHashesIsMergedFromItsLastCheckpoint(t *testing.T) {
 	buildLinks := func(branch byte, count int) (links []Link) {
 		var previous Hash
 		for index := range count {
-			link := Link{Revision: uint64(index + 1), Hash: Hash{branch, byte(index), byte(index >> 8)}, Previous: previous, HasCheckpoint: index%4 == 0}
+			hash := Hash{branch, byte(index), byte(index >> 8)}
+			link := Link{Revision: uint64(index + 1), Hash: hash, Previous: previous, HasCheckpoint: index%4 == 0}
 			links, previous = append(links, link), link.Hash
 		}
 		return links

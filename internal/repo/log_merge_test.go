@@ -269,7 +269,8 @@ func drawMemberDecision(random *rand.Rand, state memberlog.State, number int, is
 		return []authority.Event{author.RevokeToken(digest)}, []decision{{"token " + digest, "true true"}}
 	}
 	index = number
-	return newDecision("token", "true false", author.IssueToken(memberlog.JoinToken{Digest: fmt.Sprint(number), ExpiresAt: time.Unix(1<<33, 0)}))
+	token := memberlog.JoinToken{Digest: fmt.Sprint(number), ExpiresAt: time.Unix(1<<33, 0)}
+	return newDecision("token", "true false", author.IssueToken(token))
 }
 
 func getMemberValue(state memberlog.State, repository *memoryRepository, subject string) string {
@@ -378,7 +379,8 @@ func TestOnlyALaterCheckpointOfV040ReplacesARecoveredLog(t *testing.T) {
 		testutil.Must(beginEpoch(repository.state, consensus.Lineage{Epoch: repository.Position.Epoch + 1}))
 		lost := authority.Commit{Log: seed.Log, Revision: 9, Previous: authority.Hash{1}, Time: now.Add(time.Hour), Checkpoint: []byte("{}")}
 		change(&lost)
-		testutil.Must(repository.PushLog(t.Context(), api.LogPush{Log: seed.Log, Commits: [][]byte{testutil.Must(lost.Encode(member.Key)).Content}}))
+		content := testutil.Must(lost.Encode(member.Key)).Content
+		testutil.Must(repository.PushLog(t.Context(), api.LogPush{Log: seed.Log, Commits: [][]byte{content}}))
 		chain := repository.getLog(seed.Log).Chain
 		require.Equal(t, []bool{name == "", name != ""}, []bool{chain.GetRevision() == 9, len(chain.Forked) == 1}, name)
 	}

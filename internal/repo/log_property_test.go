@@ -228,7 +228,7 @@ func (m *logModel) runOperation() {
 	}
 }
 
-// writeCheckpoint adds the only checkpoint of a run. It has no versions, like one of v0.4.0, and a second could hide a change from a replay.
+// writeCheckpoint adds the only checkpoint of a run. Like one of v0.4.0 it has no versions, so a second could hide a change.
 func (m *logModel) writeCheckpoint(view testView) {
 	if view.Revision == 0 {
 		return

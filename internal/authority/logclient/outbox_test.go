@@ -88,7 +88,8 @@ func TestOutboxOverridesAnEarlierCommitThatItsHostHasNotRead(t *testing.T) {
 	for range 2 {
 		require.NoError(t, active.WriteCheckpoint(t.Context()))
 	}
-	require.Equal(t, logtest.Values{"name": "queued", "edited": "later", "new": "queued"}, testutil.Must(outdated.Synchronize(t.Context())).State)
+	expected := logtest.Values{"name": "queued", "edited": "later", "new": "queued"}
+	require.Equal(t, expected, testutil.Must(outdated.Synchronize(t.Context())).State)
 }
 
 func TestEventWithAllQueuedSubjectSupersedesOnlyEarlierFiles(t *testing.T) {
@@ -154,7 +155,8 @@ func TestOutboxFileOfV040HasTheTimeOfItsLastWrite(t *testing.T) {
 	commitEvents(t, log, logtest.NewEvent("name", "later"))
 	path := filepath.Join(directory, log.getOutboxPrefix()+"000000000001"+outboxExtension)
 	require.NoError(t, os.WriteFile(path, []byte(`{"version":1,"nonce":"N","base":0,"events":[`+
-		`{"kind":"value_set","member":0,"reason":"queued","router":"name"},{"kind":"value_set","member":0,"reason":"queued","router":"other"}]}`), 0o600))
+		`{"kind":"value_set","member":0,"reason":"queued","router":"name"},`+
+		`{"kind":"value_set","member":0,"reason":"queued","router":"other"}]}`), 0o600))
 	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
 	require.Equal(t, logtest.Values{"name": "later", "other": "queued"}, testutil.Must(log.Synchronize(t.Context())).State)
 }

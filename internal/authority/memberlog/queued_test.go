@@ -14,10 +14,12 @@ func TestQueuedReloadKeepsWhatItsHostDidNotKnowOrEdit(t *testing.T) {
 	applied := Version{Routers: Routers{{Name: "r1", Address: "old"}}, ASPAs: newASPAs(1, 2), Freeze: true}
 	known := State{Routers: applied.Routers, ASPAs: applied.ASPAs, Freeze: FreezeConfigured}
 	state := State{Routers: Routers{{Name: "r1", Address: "old", ASN: 64501}}, ASPAs: newASPAs(1, 2, 3), Freeze: FreezeRequested}
-	for _, event := range configuration.PlanReload(known, applied, Version{Routers: Routers{{Name: "r1", Address: "new"}}, ASPAs: newASPAs(2, 4)}) {
+	file := Version{Routers: Routers{{Name: "r1", Address: "new"}}, ASPAs: newASPAs(2, 4)}
+	for _, event := range configuration.PlanReload(known, applied, file) {
 		state = state.ApplyEvents(RebaseQueued(state, event))
 	}
-	require.Equal(t, State{Routers: Routers{{Name: "r1", Address: "new", ASN: 64501}}, ASPAs: newASPAs(2, 3, 4), Freeze: FreezeRequested}, state)
+	require.Equal(t, State{Routers: Routers{{Name: "r1", Address: "new", ASN: 64501}}, ASPAs: newASPAs(2, 3, 4), Freeze: FreezeRequested},
+		state)
 }
 
 func TestConfirmationChangesNothingAndSupersedesLostRemovals(t *testing.T) {

@@ -111,7 +111,9 @@ func (h *hostLog) getState() (state memberlog.State, isKnown bool) {
 // importState sets the seed, unless there is a log: the state of a CA of v0.3.0, or the file of a new enrolment.
 // enrolments is from the record or the disk. After a takeover, the file may be outdated and adds only routers.
 // recorded is the last result of listRecordedVersions at any host, unless a CA of v0.3.0 has written the record since.
-func (h *hostLog) importState(enrolments map[string]rollover.Enrolment, recorded map[string]authority.Version, readBack publisher.ReadBack) {
+func (h *hostLog) importState(
+	enrolments map[string]rollover.Enrolment, recorded map[string]authority.Version, readBack publisher.ReadBack,
+) {
 	if _, isKnown := h.getState(); isKnown {
 		return
 	}
