@@ -68,6 +68,7 @@ A member that has changed 200,000 consecutive ROA payloads since its seed, in th
 Each event with a subject has 27 more bytes, and each authority writes one checkpoint at its upgrade.
 
 A checkpoint keeps 262,144 versions. Beyond that, the oldest become one upper bound for all unlisted subjects, as in a checkpoint of v0.4.0.
+A fork of more than 24 MiB is pushed from a later checkpoint.
 A lost checkpoint, and the ledger entries of the commits after it, now take effect only once a CA of its authority runs.
 If the replicas' clock steps back across a recovery by more than the time between two conflicting decisions, the earlier one wins.
 If an empty log starts at a checkpoint, the history of keys before it returns only from the CAs' copies of the ledger.

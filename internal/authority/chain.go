@@ -162,6 +162,36 @@ func (h Head) SelectMissing(sequence []Link) []Link {
 	return sequence
 }
 
+// countAppendable returns how many of the first links of missing continue the log without a gap. An empty log starts at any checkpoint.
+func (h Head) countAppendable(missing []Link, maySkip bool) (count int) {
+	if len(missing) == 0 {
+		return 0
+	}
+	first := missing[0]
+	isNext := first.Revision == h.Revision+1 && h.HasCommit(h.Revision, first.Previous)
+	if !isNext && (first.Revision <= h.Revision+1 || !first.HasCheckpoint || h.Revision > 0 && !maySkip) {
+		return 0
+	}
+	for count < len(missing) && missing[count].Revision == first.Revision+uint64(count) {
+		count++
+	}
+	return count
+}
+
+// LimitFork returns missing without the first forked commits that would not fit into Chain.Forked. A later checkpoint stands for them.
+func (h Head) LimitFork(missing []Link) []Link {
+	appendedCount := h.countAppendable(missing, false)
+	start, byteCount := len(missing), 0
+	for index := len(missing) - 1; index >= appendedCount; index-- {
+		if byteCount += len(missing[index].Content); byteCount > maxForkedBytes/2 && start < len(missing) {
+			return slices.Concat(missing[:appendedCount], missing[start:])
+		} else if missing[index].HasCheckpoint {
+			start = index
+		}
+	}
+	return missing
+}
+
 // Merge is what a chain takes from another copy of its log. At most one field is set.
 type Merge struct {
 	Appended []Link
@@ -178,14 +208,10 @@ func (c Chain) PlanMerge(sequence []Link, maySkip bool) (merge Merge, err error)
 	if len(missing) == 0 {
 		return Merge{}, nil
 	}
-	first := missing[0]
-	if first.CanFollow(c.GetRevision(), c.GetHash()) && (first.Revision == c.GetRevision()+1 || c.GetRevision() == 0 || maySkip) {
-		count := 1
-		for count < len(missing) && missing[count].Revision == first.Revision+uint64(count) {
-			count++
-		}
+	if count := c.GetHead().countAppendable(missing, maySkip); count > 0 {
 		return Merge{Appended: missing[:count]}, nil
 	}
+	first := missing[0]
 	base := first.Revision - 1
 	if base > 0 && c.GetHead().LacksCommit(base, first.Previous) {
 		base = 0 // The fork precedes the sequence, so any commit of c may be later.

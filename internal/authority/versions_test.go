@@ -55,6 +55,22 @@ func TestCopyFromBeforeTheHashesIsMergedFromItsLastCheckpoint(t *testing.T) {
 	require.True(t, testutil.Must(chain.ApplyMerge(merge).PlanMerge(lost, false)).IsEmpty())
 }
 
+func TestLargeForkIsPushedFromACheckpoint(t *testing.T) {
+	content := make([]byte, maxForkedBytes/16)
+	var links []Link
+	for index := range byte(20) {
+		links = append(links, Link{uint64(index + 1), Hash{index + 1}, Hash{index}, Hash{}, index%5 == 0, content})
+	}
+	listRevisions := func(head Head) (revisions []uint64) {
+		for _, link := range head.LimitFork(links[1:]) {
+			revisions = append(revisions, link.Revision)
+		}
+		return revisions
+	}
+	require.Len(t, listRevisions(Head{1, []Hash{{1}}}), 19, "the commits continue the log")
+	require.Equal(t, []uint64{16, 17, 18, 19, 20}, listRevisions(Head{2, []Hash{{1}, {99}}}))
+}
+
 func FuzzDecodeVersions(f *testing.F) {
 	f.Add(NewVersions(map[string]Version{"subject": 1}).encode())
 	f.Fuzz(func(t *testing.T, content []byte) {

@@ -29,7 +29,7 @@ func (c *logCopy[State]) mergeWithRepository(
 	}
 	var epoch uint64
 	var lost []authority.Link
-	for index, sequence := range slices.Concat([][]authority.Link{missing}, authority.SplitSequences(base.lost)) {
+	for index, sequence := range slices.Concat([][]authority.Link{head.LimitFork(missing)}, authority.SplitSequences(base.lost)) {
 		if len(sequence) == 0 {
 			continue
 		}
