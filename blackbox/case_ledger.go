@@ -47,17 +47,19 @@ func (l *caseLab) checkLedger() {
 				hasRow(report.Keys, ski) || slices.Contains(l.unrecordedSKIs, ski),
 				"%s lacks key %s, error %v", replica.ID, ski, err)
 		}
+		unscheduledSKIs := slices.Clone(l.federationSKIs)
 		for _, stated := range recorded.Claims {
-			if stated.Kind == claimRevoked && !slices.Contains(l.unrecordedSKIs, stated.Subject) {
-				l.checkLedgerKey(replica, stated.Subject)
+			if stated.Kind == claimRevoked && !slices.Contains(l.unrecordedSKIs, stated.Subject) &&
+				l.checkLedgerKey(replica, stated.Subject).Cause != "scheduled" {
+				unscheduledSKIs = append(unscheduledSKIs, stated.Subject)
 			}
 		}
 		for _, ski := range l.federationSKIs {
 			l.recordOutcome("each replica's key report has every revocation by the federation", hasRow(report.Emergencies, ski),
 				"%s lacks key %s in %+v", replica.ID, ski, report.Emergencies)
 		}
-		l.checkSLURMFile(replica, "/slurm.json", base64.RawURLEncoding)
-		l.checkSLURMFile(replica, "/slurm-padded.json", base64.StdEncoding)
+		l.checkSLURMFile(replica, "/slurm.json", base64.RawURLEncoding, unscheduledSKIs)
+		l.checkSLURMFile(replica, "/slurm-padded.json", base64.StdEncoding, unscheduledSKIs)
 	}
 }
 
@@ -68,14 +70,15 @@ func hasRow(rows []reportRow, ski string) bool {
 // shownKey is the result of "key show".
 type shownKey struct{ State, Cause string }
 
-func (l *caseLab) checkLedgerKey(replica node, ski string) {
-	var key shownKey
+func (l *caseLab) checkLedgerKey(replica node, ski string) (key shownKey) {
 	err := l.runCommand(&key, "key show %s --server %s --credentials lab/federation/operator", ski, replica.APIAddress)
 	l.recordOutcome("P3 each replica's ledger has every reported revocation", key.State == "revoked" || key.State == "revoking",
 		"%s has key %s as %+v, error %v", replica.ID, ski, key, err)
+	return key
 }
 
-func (l *caseLab) checkSLURMFile(replica node, path string, encoding *base64.Encoding) {
+// checkSLURMFile expects filters for requiredSKIs, and none for a valid key.
+func (l *caseLab) checkSLURMFile(replica node, path string, encoding *base64.Encoding, requiredSKIs []string) {
 	var file struct {
 		ValidationOutputFilters struct{ BGPsecFilters []struct{ SKI string } }
 	}
@@ -85,10 +88,14 @@ func (l *caseLab) checkSLURMFile(replica node, path string, encoding *base64.Enc
 		ski, _ := encoding.DecodeString(filter.SKI) // A malformed SKI fails the comparison.
 		skis = append(skis, hex.EncodeToString(ski))
 	}
-	slices.Sort(skis)
-	expected := slices.Sorted(slices.Values(l.federationSKIs))
-	l.recordOutcome("each SLURM file has exactly the federation's revocations", isRead && slices.Equal(skis, expected),
-		"%s%s has %v, expected %v", replica.ID, path, skis, expected)
+	isComplete := isRead && !slices.ContainsFunc(requiredSKIs, func(ski string) bool { return !slices.Contains(skis, ski) })
+	l.recordOutcome("each SLURM file has every unscheduled revocation", isComplete,
+		"%s%s has %v, expected %v", replica.ID, path, skis, requiredSKIs)
+	for _, ski := range skis {
+		if !slices.Contains(requiredSKIs, ski) && !slices.Contains(l.unrecordedSKIs, ski) {
+			l.checkLedgerKey(replica, ski)
+		}
+	}
 }
 
 // revokeCredentials issues and revokes the credentials of an operator. The result checks that the nodes refuse them.

@@ -31,7 +31,7 @@ func (r *replica) openRevocations(directory string, disk consensus.DiskState) er
 	r.revocations = revocations.NewServer(store, revocations.Options{
 		Credentials: r.process.Credentials, Client: r.transport.client, Timeout: 3 * r.electionTimeout,
 		ListPeers: r.listPeers, GetPosition: r.getServedPosition,
-		GetState:        r.getLatestState,
+		GetState:        func() *revocations.State { return r.getLatestState().describeForRevocations() },
 		GetRetiredNames: func() []string { return r.view.Load().state.RetiredNames },
 		GetTime:         r.clock.GetTime,
 		ImportRecords:   r.importRecords,
@@ -59,13 +59,13 @@ func (r *replica) listPeers() (peers []revocations.Peer) {
 }
 
 // getLatestState lets a replica that waits for a cold start, and has applied only its snapshot, tell whose a key is.
-func (r *replica) getLatestState() *revocations.State {
+func (r *replica) getLatestState() *state {
 	if replayStartState := r.replayStartState.Load(); replayStartState != nil && !hasLeader(r.view.Load()) {
 		if replayed, err := (*replayStartState)(); err == nil {
-			return replayed.describeForRevocations()
+			return replayed
 		}
 	}
-	return r.view.Load().state.describeForRevocations()
+	return r.view.Load().state
 }
 
 func (s *state) describeForRevocations() *revocations.State {

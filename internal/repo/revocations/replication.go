@@ -6,13 +6,13 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/revocation"
-	"pathseal.example/pathseal/internal/revocation/feed"
 )
 
 const (
@@ -35,20 +35,48 @@ func (s *Server) Run(ctx context.Context) error {
 
 // followPeer completes what replicateRecord leaves: a peer that was down, a request that failed, and a lost disk.
 func (s *Server) followPeer(ctx context.Context, index int) {
-	reader := feed.NewReader(s.options.Client, s.verifier, s)
-	wait := min(s.options.Timeout, maxWait)
 	for ctx.Err() == nil {
-		_ = s.retryUntilSuccess(ctx, func() error { // It fails only at shutdown.
-			ctx, cancel := context.WithTimeout(ctx, wait+s.options.Timeout)
-			defer cancel()
-			peer := s.options.ListPeers()[index]
-			if slices.Contains(s.options.GetRetiredNames(), peer.Name) {
-				return fmt.Errorf("replica %s has been replaced", peer.Name)
-			}
-			_, err := reader.ReadChanges(ctx, peer.Address, wait)
-			return err
-		})
+		_ = s.retryUntilSuccess(ctx, func() error { return s.readPeer(ctx, index, min(s.options.Timeout, maxWait)) }) // It fails only at shutdown.
 	}
+}
+
+func (s *Server) readPeer(ctx context.Context, index int, wait time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, wait+s.options.Timeout)
+	defer cancel()
+	peer := s.options.ListPeers()[index]
+	if slices.Contains(s.options.GetRetiredNames(), peer.Name) {
+		return fmt.Errorf("replica %s has been replaced", peer.Name)
+	}
+	_, err := s.readers[index].ReadChanges(ctx, peer.Address, wait)
+	return err
+}
+
+// majorityRead is the last read of ReadFromMajority. It serves every call that began before it.
+type majorityRead struct {
+	mutex sync.Mutex
+	// startCount counts the reads. It changes only under mutex.
+	startCount atomic.Uint64
+	err        error
+}
+
+// ReadFromMajority returns nil once the log has the records of a majority of the replicas, and so each that was acknowledged before.
+func (s *Server) ReadFromMajority(ctx context.Context) error {
+	last := &s.majorityRead
+	earlierCount := last.startCount.Load()
+	last.mutex.Lock()
+	defer last.mutex.Unlock()
+	if last.startCount.CompareAndSwap(earlierCount, earlierCount+1) {
+		var reads []func(context.Context) error
+		for index := range s.readers {
+			reads = append(reads, func(ctx context.Context) error { return s.readPeer(ctx, index, 0) })
+		}
+		last.err = nil
+		if readCount, err := s.runRequests(ctx, reads, len(reads)/2); err != nil {
+			last.err = httpapi.Errorf(http.StatusServiceUnavailable,
+				"%d other replicas have supplied their revocation records, and %d must; one has failed with: %v", readCount, len(reads)/2, err)
+		}
+	}
+	return last.err
 }
 
 func (s *Server) retryUntilSuccess(ctx context.Context, attempt func() error) (err error) {
@@ -98,29 +126,36 @@ func (s *Server) listPeerWrites(path string, input any) (writes []func(context.C
 	return writes
 }
 
-// runWrites runs and retries writes in parallel until requiredCount of them have succeeded.
-func (s *Server) runWrites(ctx context.Context, writes []func(context.Context) error, requiredCount int) (err error) {
+// runWrites returns nil once requiredCount of writes have succeeded.
+func (s *Server) runWrites(ctx context.Context, writes []func(context.Context) error, requiredCount int) error {
+	if savedCount, err := s.runRequests(ctx, writes, requiredCount); err != nil {
+		return httpapi.Errorf(http.StatusServiceUnavailable,
+			"the revocation is not durable yet: %d of %d replicas have stored it, and %d must; one has failed with: %v",
+			savedCount, len(writes), requiredCount, err)
+	}
+	return nil
+}
+
+// runRequests runs and retries requests in parallel until requiredCount of them have succeeded.
+func (s *Server) runRequests(ctx context.Context, requests []func(context.Context) error, requiredCount int) (successCount int, err error) {
 	// A cancelled request would close its connection, so the slower peers finish after the answer.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.options.Timeout)
 	time.AfterFunc(s.options.Timeout, cancel)
 	retryContext, stopRetries := context.WithCancel(ctx)
 	defer stopRetries()
-	results := make(chan error, len(writes))
-	for _, write := range writes {
-		go func() { results <- s.retryUntilSuccess(retryContext, func() error { return write(ctx) }) }()
+	results := make(chan error, len(requests))
+	for _, request := range requests {
+		go func() { results <- s.retryUntilSuccess(retryContext, func() error { return request(ctx) }) }()
 	}
-	savedCount := 0
-	for index := 0; index < len(writes) && savedCount < requiredCount; index++ {
+	for index := 0; index < len(requests) && successCount < requiredCount; index++ {
 		if result := <-results; result != nil {
 			err = result
 		} else {
-			savedCount++
+			successCount++
 		}
 	}
-	if savedCount == requiredCount {
-		return nil
+	if successCount == requiredCount {
+		err = nil
 	}
-	return httpapi.Errorf(http.StatusServiceUnavailable,
-		"the revocation is not durable yet: %d of %d replicas have stored it, and %d must; one has failed with: %v",
-		savedCount, len(writes), requiredCount, err)
+	return successCount, err
 }

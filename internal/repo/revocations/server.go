@@ -49,6 +49,9 @@ type Server struct {
 	limits   rateLimits
 	// batches maps the digest of a recent claim to a function that returns its revocation.Batch.
 	batches sync.Map
+	// readers has one element for each peer.
+	readers      []*feed.Reader
+	majorityRead majorityRead
 
 	derivationMutex sync.Mutex
 	derived         *State
@@ -59,7 +62,11 @@ func NewServer(store *Store, options Options) *Server {
 	verifier := feed.Verifier{
 		Credentials: options.Credentials, ReplicaCount: len(options.ListPeers()) + 1, GetRetiredNames: options.GetRetiredNames,
 	}
-	return &Server{Store: store, options: options, verifier: verifier}
+	server := &Server{Store: store, options: options, verifier: verifier}
+	for range options.ListPeers() {
+		server.readers = append(server.readers, feed.NewReader(options.Client, verifier, server))
+	}
+	return server
 }
 
 // RegisterRoutes adds the endpoints of package revocation to mux.
