@@ -63,6 +63,8 @@ type Server struct {
 	// revocations is nil before the first SetRevocations.
 	revocations    atomic.Pointer[revocation.Log]
 	lastRecordPage atomic.Pointer[recordPage]
+	// heldKeysByAddress maps a netip.Addr to a serverSession.heldKeys while the data is stale.
+	heldKeysByAddress sync.Map
 
 	mutex    sync.Mutex // also serializes Publish
 	sessions map[*serverSession]struct{}
@@ -94,6 +96,9 @@ func (s *Server) Publish(data Data) {
 		changed = !s.isEquivalent(previous, next, true)
 	}
 	s.current.Store(next)
+	if !next.IsStale(clock.Now(), s.options.Cycle) {
+		s.heldKeysByAddress.Clear()
+	}
 	for session := range s.sessions {
 		if changed || session.refreshRequestedAt.Load() != 0 {
 			notify.Send(session.wakeup)

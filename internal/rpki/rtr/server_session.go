@@ -53,6 +53,7 @@ type serverSession struct {
 	announcedID  bool      // a Cache Response has carried the session ID
 	notified     bool      // a Serial Notify was sent after the latest query
 	sentSnapshot *snapshot // nil if the latest query got no data
+	heldKeys     []Key     // the keys that the router may hold, or nil if that is unknown
 	sentProbes   []api.Probe
 	reporterID   uint64 // 0 until listProbes needs it
 	// sentRevocations is nil unless the router has subscribed to the revocation records.
@@ -72,22 +73,6 @@ func (s *serverSession) getSnapshot() *snapshot {
 		return current
 	}
 	return nil
-}
-
-// findStaleRevocation returns the stale data if it answers query with the withdrawal of a revoked key, and otherwise nil.
-func (s *serverSession) findStaleRevocation(query pdu) *snapshot {
-	current := s.server.current.Load()
-	if current == nil || current.Revocations == nil || s.version == 0 || query.getType() != typeSerialQuery ||
-		query.getField() != s.getSessionID() {
-		return nil
-	}
-	changes, _ := current.computeDelta(query.getSerial(), false)
-	if !slices.ContainsFunc(changes.keys, func(change keyChange) bool {
-		return change.Withdraw && current.Revocations.FindRecord(change.Item.KeyID) != nil
-	}) {
-		return nil
-	}
-	return current
 }
 
 // computeExpireSeconds returns the Expire Interval of a response. That of stale data excludes its age, so no router uses it longer.
@@ -256,7 +241,7 @@ func (s *serverSession) sendResponse(current *snapshot, changes responseChanges)
 		output.addPDU(typeEndOfData, s.getSessionID(), current.serial, pollSeconds, pollSeconds, s.computeExpireSeconds(current))
 		s.hasServedKeys.Store(true)
 	}
-	s.sentSnapshot, s.announcedID = current, true
+	s.sentSnapshot, s.heldKeys, s.announcedID = current, current.Keys, true
 	return s.flushOutput(output)
 }
 

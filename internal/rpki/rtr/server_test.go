@@ -90,6 +90,39 @@ func TestStaleServerSendsARevocationOnceWithoutExtendingTheExpiry(t *testing.T) 
 	router.expectError(CodeNoDataAvailable)
 }
 
+func TestStaleServerAnswersAResetQueryOnlyToWithdrawARevokedKey(t *testing.T) {
+	server, address := startServer(t, ServerOptions{SessionID: 7})
+	data := createData(1, 2, 3)
+	data.ReadAt -= 2 * server.options.Cycle
+	data.ROAs, data.Revocations = nil, &revocation.Log{}
+	server.Publish(data)
+	revokeLastKey := func() {
+		last := len(data.Keys) - 1
+		data.Revocations, _ = data.Revocations.AppendRecords([]*revocation.Record{{KeyID: data.Keys[last].KeyID}})
+		data.Keys = data.Keys[:last]
+		server.Publish(data)
+	}
+	expectNoData := func(router *scriptedPeer) {
+		router.addPDU(typeResetQuery, 0)
+		router.expectError(CodeNoDataAvailable)
+	}
+	router := dialServer(t, address, 1, nil)
+	router.addPDU(typeSerialQuery, 7, 0)
+	router.expectError(CodeNoDataAvailable)
+	revokeLastKey()
+	expectNoData(dialServer(t, address, 1, nil))
+	router.addPDU(typeResetQuery, 0)
+	endOfData := router.expectPDUs(typeCacheResponse, typeRouterKey, typeRouterKey, typeEndOfData)[3]
+	require.Less(t, endOfData.getUint32(20), uint32(expireSeconds))
+	expectNoData(router)
+
+	revokeLastKey()
+	reconnected := dialServer(t, address, 1, nil)
+	reconnected.addPDU(typeResetQuery, 0)
+	reconnected.expectPDUs(typeCacheResponse, typeRouterKey, typeEndOfData)
+	expectNoData(reconnected)
+}
+
 func TestForeignSessionOrUnknownSerialGetsNoDelta(t *testing.T) {
 	server, address := startServer(t, ServerOptions{SessionID: 7, FirstSerial: math.MaxUint32})
 	server.Publish(createData(1))
