@@ -38,7 +38,7 @@ type metadata struct {
 	Snapshot  raftpb.SnapshotMetadata
 	// SnapshotName is empty if there is no snapshot.
 	SnapshotName string
-	// FileID identifies the database file that was written, so that a copy is recognized.
+	// FileID identifies the database file that was written and, after a space, its stamp file, so that a copy is recognized.
 	// It is empty until the first start of an epoch, which needs no original disk.
 	FileID string
 	// Checksum is the result of computeChecksum. Earlier releases neither write nor read it.
@@ -61,6 +61,7 @@ type Store struct {
 	directory string
 	database  *bbolt.DB
 	fileID    string
+	stamp     stamp
 	saved     metadata
 }
 
@@ -107,13 +108,6 @@ func recoverCorruption(access func() error) (err error) {
 // Close closes the database.
 func (s *Store) Close() error { return s.database.Close() }
 
-// getFileID returns the inode number of path and, where the file system records it, its creation time.
-func getFileID(path string) (string, error) {
-	var status unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status)
-	return fmt.Sprintf("%d:%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec), err
-}
-
 func (s *Store) readDisk(transaction *bbolt.Tx, disk *consensus.DiskState) (err error) {
 	bucket := transaction.Bucket([]byte(metadataBucket))
 	if firstBucketName, _ := transaction.Cursor().First(); firstBucketName == nil {
@@ -134,7 +128,7 @@ func (s *Store) readDisk(transaction *bbolt.Tx, disk *consensus.DiskState) (err 
 	disk.Lineage = s.saved.Lineage
 	disk.HardState = s.saved.HardState
 	disk.Snapshot.Metadata = s.saved.Snapshot
-	disk.Intact = s.saved.Intact && s.saved.FileID == s.fileID
+	disk.Intact = s.saved.Intact && s.isOriginal(s.saved.FileID)
 	disk.Snapshot.Data, err = s.readSnapshot(s.saved.SnapshotName)
 	if err != nil {
 		return err
@@ -153,7 +147,15 @@ func (s *Store) readDisk(transaction *bbolt.Tx, disk *consensus.DiskState) (err 
 
 // SaveWrite makes write durable. After an error the disk holds the state before or after write,
 // and the call may be repeated.
-func (s *Store) SaveWrite(write *consensus.Write) error { return s.commitWrite(write, s.fileID) }
+func (s *Store) SaveWrite(write *consensus.Write) error {
+	if err := s.renewStamp(); err != nil {
+		return err
+	}
+	if err := s.commitWrite(write, s.fileID+" "+s.stamp.id); err != nil {
+		return err
+	}
+	return s.removeEarlierStamps()
+}
 
 // SaveGenesis replaces the whole disk. The directory may be copied until the replica first starts.
 func (s *Store) SaveGenesis(disk consensus.DiskState) error {

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/repo/consensus"
 )
 
@@ -91,6 +92,36 @@ func TestCopiedDirectoryIsNotIntact(t *testing.T) {
 	if !reflect.DeepEqual(readDirectory(t, copyDirectory), expected) {
 		t.Error("the copy is intact or has other content")
 	}
+}
+
+func TestDirectoryThatIsRestoredInPlaceIsNotIntact(t *testing.T) {
+	store, disk := createStore(t)
+	require.NoError(t, store.Close())
+	backupDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(store.directory)))
+	require.NoError(t, os.Chmod(store.stamp.path, 0o640))
+	require.True(t, readDirectory(t, store.directory).Intact)
+
+	store, _, err := Open(store.directory)
+	require.NoError(t, err)
+	disk.Entries = newEntries(1, 6)
+	require.NoError(t, store.SaveWrite(&consensus.Write{DiskState: disk}))
+	require.NoError(t, store.Close())
+	require.True(t, readDirectory(t, store.directory).Intact)
+	for _, file := range testutil.Must(os.ReadDir(backupDirectory)) {
+		content := testutil.Must(os.ReadFile(filepath.Join(backupDirectory, file.Name())))
+		require.NoError(t, os.WriteFile(filepath.Join(store.directory, file.Name()), content, 0o600))
+	}
+	require.False(t, readDirectory(t, store.directory).Intact)
+}
+
+func TestDirectoryOfAnEarlierReleaseIsIntactWithoutAStamp(t *testing.T) {
+	store, disk := createStore(t)
+	require.NoError(t, store.commitWrite(&consensus.Write{DiskState: disk}, store.fileID))
+	require.NoError(t, store.Close())
+	require.False(t, readDirectory(t, store.directory).Intact, "a later start has left its stamp")
+	require.NoError(t, os.Remove(store.stamp.path))
+	require.True(t, readDirectory(t, store.directory).Intact)
 }
 
 func TestCorruptionAndUnknownVersionAreRefused(t *testing.T) {

@@ -1,0 +1,12 @@
+# A restore in place counts as the original disk
+
+A model tester found it. Three replicas that were restored with `cp -a BACKUP/. DATA/` resumed service, and served a key whose revocation they had acknowledged.
+
+**Cause.** A copy was recognized by the database's inode and creation time, which `cp` keeps when it overwrites a file.
+
+**Fix.** The database also names the inode and creation time of an empty stamp file. The first write after a start, and after each minute, replaces that file,
+and no restore can create a deleted one again. A change time would be simpler, but `chown -R` on all replicas would then force a recovery.
+
+**Test.** `TestDirectoryThatIsRestoredInPlaceIsNotIntact`, `TestDirectoryOfAnEarlierReleaseIsIntactWithoutAStamp`.
+
+**Cost.** At most two more flushes a minute. An earlier release takes such a directory for a copy, so a downgrade must restart the replicas one at a time.
