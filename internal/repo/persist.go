@@ -32,8 +32,12 @@ func (r *replica) saveWrite(ctx context.Context, work *consensus.Work) error {
 		r.transport.queueMessage(&work.Appends[index])
 	}
 	for {
+		startTime := time.Now()
 		err := r.attemptWrite(work)
 		if err == nil {
+			if successorID := r.node.ReportWriteDuration(time.Since(startTime)); successorID != 0 {
+				r.process.Logger.Warn("the disk is slow, so another replica takes the lead", "replica", r.transport.getReplica(successorID).Name)
+			}
 			r.isDiskFailing.Store(false)
 			r.process.Alarms.Clear(alarmWriteFailed)
 			return nil

@@ -92,9 +92,10 @@ type Header struct {
 	// An incarnation is random per start, so no start receives a reply meant for an earlier one.
 	FromIncarnation, ToIncarnation uint64
 	Status                         Status
-	Round                          uint64
-	NeedsBarrier                   bool
-	BarrierIndex                   uint64
+	// Round numbers a poll. In a KindRaft it is the longest of the sender's recent writes in nanoseconds, or 0 from an earlier release.
+	Round        uint64
+	NeedsBarrier bool
+	BarrierIndex uint64
 }
 
 // Message travels between replicas. It may be lost, delayed or reordered.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log"
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -44,6 +45,7 @@ type Node struct {
 	applied     LogPosition
 	recovery    recoveryState
 	reads       readState
+	disks       diskSpeeds
 	// isResized means that the disk's epoch has another number of replicas, and hence other quorums.
 	// The replica states its log position, but takes part only in a later epoch.
 	isResized bool
@@ -70,6 +72,7 @@ func NewNode(options Options, disk DiskState) *Node {
 		options:          options,
 		incarnation:      options.Random.Uint64() | 1,
 		peerIncarnations: make([]uint64, options.ReplicaCount+1),
+		disks:            diskSpeeds{peerDurations: map[uint64]time.Duration{}},
 	}
 	node.loadDisk(disk)
 	return node
@@ -196,6 +199,7 @@ func (n *Node) ReceiveMessage(message Message) {
 	case message.Kind == KindPoll:
 		n.answerPoll(message.Header)
 	case message.Kind == KindRaft && isAddressedToThisStart && sender.Lineage == n.lineage:
+		n.recordPeerDisk(&message.Header)
 		n.stepRaft(message.Raft)
 	case message.Kind == KindRaft:
 		n.sendMessage(Header{Kind: KindStatus, To: message.From, ToIncarnation: message.FromIncarnation})
@@ -223,7 +227,8 @@ func (n *Node) recordIncarnation(peerID, incarnation uint64) {
 
 func (n *Node) stepRaft(message raftpb.Message) {
 	isVoteRequest := message.Type == raftpb.MsgVote || message.Type == raftpb.MsgPreVote
-	if n.raft == nil || isVoteRequest && !n.maySupportCandidate(LogPosition{n.lineage.Epoch, message.LogTerm, message.Index}) {
+	if n.raft == nil || isVoteRequest && !n.maySupportCandidate(LogPosition{n.lineage.Epoch, message.LogTerm, message.Index}) ||
+		message.Type == raftpb.MsgTimeoutNow && n.phase != PhaseServing {
 		return
 	}
 	_ = n.raft.Step(message) // A refused message counts as lost.

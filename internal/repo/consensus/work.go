@@ -103,6 +103,9 @@ func (n *Node) setSender(messages []Message) []Message {
 		header.From = n.options.ID
 		header.FromIncarnation = n.incarnation
 		header.Status = status
+		if header.Kind == KindRaft {
+			header.Round = uint64(n.disks.getLongestDuration())
+		}
 	}
 	return messages
 }
