@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,8 +29,6 @@ import (
 const (
 	maxConcurrentSearchCount = 128
 	rolloverRetryDelay       = 250 * time.Millisecond
-	// emergencyRecordDelay is how long a CA has to make an emergency durable before the command records it.
-	emergencyRecordDelay = time.Second
 	// A wait is first reported after minNoticeInterval, and again when its text changes or after maxNoticeInterval.
 	minNoticeInterval = 900 * time.Millisecond
 	maxNoticeInterval = 30 * time.Second
@@ -78,6 +77,7 @@ func newRolloverStartCommand() *cobra.Command {
 			case len(followers) > 1:
 				return runRollovers(command, followers, wait)
 			}
+			defer startEmergencyRecording(command.Context(), followers)()
 			rollover, err := followers[0].runRollover(command.Context(), wait)
 			if err != nil {
 				return err
@@ -130,6 +130,7 @@ func createFollowers(
 
 // runRollovers runs the rollovers concurrently, and prints the result of each that has one even if others fail.
 func runRollovers(command *cobra.Command, followers []*rolloverFollower, wait bool) error {
+	defer startEmergencyRecording(command.Context(), followers)()
 	results := make([]api.Rollover, len(followers))
 	failures := make([]error, len(followers))
 	var group sync.WaitGroup
@@ -167,6 +168,8 @@ type rolloverFollower struct {
 	daemons   *fleet.Fleet
 	authority *fleet.Endpoint
 	reporter  *progress.Reporter
+	// hasReturned is set at the end of runRollover.
+	hasReturned atomic.Bool
 
 	phase, notice         string
 	printedAt             time.Time
@@ -184,12 +187,8 @@ func newRolloverFollower(
 
 // runRollover starts the rollover and, if wait is set, follows it to its end.
 func (f *rolloverFollower) runRollover(ctx context.Context, wait bool) (api.Rollover, error) {
+	defer f.hasReturned.Store(true)
 	rollover := api.Rollover{ID: f.request.ID, Router: f.request.Router}
-	if f.request.Emergency {
-		recordContext, cancel := context.WithCancel(ctx)
-		defer cancel()
-		go f.recordEmergency(recordContext)
-	}
 	err := f.authority.Post(ctx, api.PathRollovers, f.request, &rollover)
 	switch {
 	case wait && isRequestUndecided(err):
@@ -217,20 +216,6 @@ func isRequestUndecided(err error) bool {
 	disconnections := []error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.ECONNREFUSED, syscall.EPIPE}
 	return slices.Contains([]int{http.StatusServiceUnavailable, http.StatusGatewayTimeout}, httpapi.GetStatus(err)) ||
 		slices.ContainsFunc(disconnections, func(target error) bool { return errors.Is(err, target) })
-}
-
-// recordEmergency appends the request to the ledger if the CA has accepted it but cannot make it durable. Otherwise it
-// would be lost with that CA. The result of the command still depends on the CA alone.
-func (f *rolloverFollower) recordEmergency(ctx context.Context) {
-	for clock.Sleep(ctx, emergencyRecordDelay) {
-		var accepted api.Rollover
-		if f.authority.Get(ctx, api.PathRollovers+"/"+url.PathEscape(f.request.ID), &accepted) != nil {
-			continue
-		}
-		if accepted.Durable || accepted.IsFinished() || f.daemons.RecordEmergency(ctx, f.authority.GetIdentity().ASN, accepted) == nil {
-			return
-		}
-	}
 }
 
 func (f *rolloverFollower) checkResult(ctx context.Context, rollover api.Rollover) error {

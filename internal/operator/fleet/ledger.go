@@ -124,34 +124,54 @@ func (e *Endpoint) listReplicas(ctx context.Context) ([]string, error) {
 	return nil, err
 }
 
-// RecordEmergency appends emergency, which a CA of member has accepted, to the ledger, where any successor of that CA finds it.
-// It names the key that the ledger knows as active, because a cut-off CA may be outdated, unless that CA has switched to a later one.
-func (f *Fleet) RecordEmergency(ctx context.Context, member uint32, emergency api.Rollover) error {
-	_, err := callRepository(ctx, f, func(client *publication.Client) (result api.LedgerResult, err error) {
-		summary, err := client.ReadLedgerSummary(ctx, ledger.SummaryQuery{Member: member, From: emergency.RequestedAt})
-		if err != nil {
-			return result, err
-		}
+// RecordEmergencies appends emergencies, which a CA of member has accepted, to the ledger, where any successor of that CA finds them.
+// It returns the IDs of those that the ledger has. Each request is a commit on the member's log, with which the CA's own commit
+// conflicts, so one request takes as many as fit.
+func (f *Fleet) RecordEmergencies(ctx context.Context, member uint32, emergencies []api.Rollover) (recordedIDs []string) {
+	for batch := range slices.Chunk(emergencies, api.MaxLedgerAppendCount/2) {
+		ids, _ := callRepository(ctx, f, func(client *publication.Client) ([]string, error) { // The caller repeats the others.
+			return appendEmergencies(ctx, client, member, batch)
+		})
+		recordedIDs = append(recordedIDs, ids...)
+	}
+	return recordedIDs
+}
+
+func appendEmergencies(ctx context.Context, client *publication.Client, member uint32, emergencies []api.Rollover) ([]string, error) {
+	earliest := slices.MinFunc(emergencies, func(left, right api.Rollover) int { return left.RequestedAt.Compare(right.RequestedAt) })
+	summary, err := client.ReadLedgerSummary(ctx, ledger.SummaryQuery{Member: member, From: earliest.RequestedAt})
+	if err != nil {
+		return nil, err
+	}
+	var entries []ledger.Entry
+	var entryIDs []string // the emergency of each element of entries
+	for _, emergency := range emergencies {
 		key, err := findUsableKey(summary, emergency.Router, emergency.OldSKI)
 		if err != nil {
-			return result, err
+			continue
 		}
 		emergency.OldSKI = key.SKI
 		request, _ := rollover.DescribeEmergency(emergency, key.ASN)
 		request.Member = member
-		entries := []ledger.Entry{request}
+		entries, entryIDs = append(entries, request), append(entryIDs, emergency.ID)
 		if emergency.Quarantine {
 			quarantine := rollover.DescribeQuarantine(emergency)
 			quarantine.Member = member
-			entries = append(entries, quarantine)
+			entries, entryIDs = append(entries, quarantine), append(entryIDs, emergency.ID)
 		}
-		result, err = client.AppendEntries(ctx, entries...)
-		if refusal := cmp.Or(result.Refusals...); refusal != nil {
-			err = refusal
-		}
-		return result, err
-	})
-	return err
+	}
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	result, err := client.AppendEntries(ctx, entries...)
+	if err != nil {
+		return nil, err
+	}
+	isRefused := map[string]bool{}
+	for index, id := range entryIDs {
+		isRefused[id] = isRefused[id] || result.Refusals[index] != nil
+	}
+	return slices.DeleteFunc(slices.Compact(entryIDs), func(id string) bool { return isRefused[id] }), nil
 }
 
 // findUsableKey returns the key acceptedSKI if the ledger has it as an unrevoked successor of the router's active key, or else the latter.
