@@ -49,10 +49,10 @@ func TestEmergenciesOfManyRoutersAreRecordedInFewAppends(t *testing.T) {
 	mux.Handle(api.PathLedgerSummary, httpapi.AllowPublic, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		assert.NoError(t, gob.NewEncoder(writer).Encode(state.BuildSummary(ledger.SummaryQuery{Member: member}, time.Now())))
 	}))
-	httpapi.HandleJSON(mux, api.PathLedgerAppend, httpapi.AllowPublic, func(_ *http.Request, input api.LedgerAppend) (api.LedgerResult, error) {
+	httpapi.HandleJSON(mux, api.PathLedgerAppend, httpapi.AllowPublic, func(_ *http.Request, body api.LedgerAppend) (api.LedgerResult, error) {
 		appendCount.Add(1)
-		entryCount.Add(int64(len(input.Entries)))
-		return api.LedgerResult{Refusals: make([]*ledger.Refusal, len(input.Entries))}, nil
+		entryCount.Add(int64(len(body.Entries)))
+		return api.LedgerResult{Refusals: make([]*ledger.Refusal, len(body.Entries))}, nil
 	})
 	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
 	go func() {

@@ -36,7 +36,8 @@ func (s *Server) Run(ctx context.Context) error {
 // followPeer completes what replicateRecord leaves: a peer that was down, a request that failed, and a lost disk.
 func (s *Server) followPeer(ctx context.Context, index int) {
 	for ctx.Err() == nil {
-		_ = s.retryUntilSuccess(ctx, func() error { return s.readPeer(ctx, index, min(s.options.Timeout, maxWait)) }) // It fails only at shutdown.
+		wait := min(s.options.Timeout, maxWait)
+		_ = s.retryUntilSuccess(ctx, func() error { return s.readPeer(ctx, index, wait) }) // It fails only at shutdown.
 	}
 }
 
