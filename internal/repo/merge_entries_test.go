@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -57,6 +58,12 @@ func TestCAReturnsItsEntriesAfterARollbackEvenIfThePositionHasCaughtUp(t *testin
 	c, members := startCluster(t, firstASN)
 	c.killReplicas(allReplicas...)
 	images := mapIndexes(allReplicas, c.backUpDisk)
+	for index, image := range images { // A disk image keeps the inode of a stamp file that is deleted later.
+		for _, path := range testutil.Must(filepath.Glob(filepath.Join(c.getDirectory(index), "stamp-*"))) {
+			imagePath := filepath.Join(image, filepath.Base(path))
+			require.NoError(t, errors.Join(os.Remove(imagePath), os.Link(path, imagePath)))
+		}
+	}
 	c.startReplicas(allReplicas...)
 	quarantineRouters := func(names ...string) {
 		for _, name := range names {
@@ -72,8 +79,11 @@ func TestCAReturnsItsEntriesAfterARollbackEvenIfThePositionHasCaughtUp(t *testin
 	require.Error(t, holder.Synchronize(t.Context()))
 	for index, image := range images { // The files keep their inodes.
 		for _, file := range testutil.Must(os.ReadDir(image)) {
-			content := testutil.Must(os.ReadFile(filepath.Join(image, file.Name())))
-			require.NoError(t, os.WriteFile(filepath.Join(c.getDirectory(index), file.Name()), content, 0o600))
+			source, path := filepath.Join(image, file.Name()), filepath.Join(c.getDirectory(index), file.Name())
+			if _, err := os.Stat(path); err != nil {
+				require.NoError(t, os.Link(source, path))
+			}
+			require.NoError(t, os.WriteFile(path, testutil.Must(os.ReadFile(source)), 0o600))
 		}
 	}
 	c.startReplicas(allReplicas...)

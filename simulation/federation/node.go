@@ -214,7 +214,21 @@ func (n *node) takeBackup() (saved backup, err error) {
 			break
 		}
 	}
-	return saved, err
+	return saved, errors.Join(err, linkStamps(saved.files[n.dataDirectory], n.dataDirectory, n.dataDirectory+stampDirectorySuffix))
+}
+
+// stampDirectorySuffix names the directory of links that keep the inodes of a replica's deleted stamp files, as a disk image does.
+const stampDirectorySuffix = ".stamps"
+
+// linkStamps links each stamp file among files from sourceDirectory into directory, unless that has it.
+func linkStamps(files map[string][]byte, sourceDirectory, directory string) (err error) {
+	for name := range files {
+		path := filepath.Join(directory, name)
+		if _, statErr := os.Stat(path); statErr != nil && strings.HasPrefix(name, "stamp-") {
+			err = errors.Join(err, os.MkdirAll(directory, 0o700), os.Link(filepath.Join(sourceDirectory, name), path))
+		}
+	}
+	return err
 }
 
 // replaceDisk gives the stopped node the files of saved, in the way that disk names. A wipe spares a CA's keys.
@@ -233,6 +247,9 @@ func (n *node) replaceDisk(disk string, saved backup) (err error) {
 			if _, isKept := saved.files[directory][name]; !isKept || disk != scenario.DiskRolledBack {
 				err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
 			}
+		}
+		if disk == scenario.DiskRolledBack {
+			err = errors.Join(err, linkStamps(saved.files[directory], directory+stampDirectorySuffix, directory))
 		}
 		err = errors.Join(err, readErr, writeFiles(directory, saved.files[directory]), n.machine.FlushDisk())
 	}
