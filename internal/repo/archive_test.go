@@ -31,7 +31,7 @@ func (c *cluster) runArchive(directory string) {
 	results := make(chan error)
 	held := archive.New(archive.Options{
 		Directory: directory, Repository: client, Cycle: model.Cycle(testCycle), MergeTLSUpdates: credentials.MergeTrustUpdates,
-		Logger: slog.New(slog.DiscardHandler), ObserveFailure: func(err error) {
+		WatchTrust: credentials.WatchTrust, Logger: slog.New(slog.DiscardHandler), ObserveFailure: func(err error) {
 			select {
 			case results <- err:
 			case <-ctx.Done():

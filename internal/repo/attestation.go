@@ -54,3 +54,24 @@ func (r *replica) verifyOperatorCommit(commit *authority.Commit) error {
 	}
 	return nil
 }
+
+// maxRenewedAttestationCount limits what the commits of one member add to an api.ArchiveIndex.
+const maxRenewedAttestationCount = 256
+
+// attestTrailingCommits attests again the first operator's commits after the last signed one of chain.
+// A cache could not return them once the credentials of their first attester are revoked or have expired.
+func (r *replica) attestTrailingCommits(chain authority.Chain) (attestations map[authority.Hash][]byte, err error) {
+	start := len(chain.Links)
+	for ; start > 0 && !chain.Links[start-1].HasCheckpoint; start-- {
+		if commit, _, err := authority.DecodeCommit(chain.Links[start-1].Content); err != nil || commit.Operator == "" {
+			break
+		}
+	}
+	attestations = map[authority.Hash][]byte{}
+	for _, link := range chain.Links[start:min(len(chain.Links), start+maxRenewedAttestationCount)] {
+		if attestations[link.Hash], err = signAttestation(r.process.Credentials, encodeCommitStatement(link.Hash)); err != nil {
+			return nil, err
+		}
+	}
+	return attestations, nil
+}

@@ -81,6 +81,24 @@ func TestFederationCacheReturnsALostOperatorCommit(t *testing.T) {
 	require.EqualValues(t, 2, synchronizeLog(t, member.openLog(member.client)).Revision)
 }
 
+func TestFederationCacheReturnsAnOperatorCommitWhoseFirstAttestationIsInvalid(t *testing.T) {
+	c, members := startCluster(t, firstASN)
+	member, directory := members[0], t.TempDir()
+	id, log := member.getLogID(), member.openLog(member.client)
+	require.NoError(t, attemptCommit(t, log, setValue("name", "seed")))
+	backup := c.takeBackup()
+	// A CA's push needs no attestation, and so stands for commits whose attester has been revoked since.
+	first := testutil.Must(newDecommissioning(id, 2, log.GetHead()).Encode(nil))
+	second := testutil.Must(newDecommissioning(id, 3, first.Hash).Encode(nil))
+	push := api.LogPush{Log: id, Commits: [][]byte{append(first.Content, "invalid"...), second.Content}}
+	require.Empty(t, testutil.Must(member.client.PushLog(t.Context(), push)).Refusal)
+	c.runArchive(directory)
+
+	c.recoverFromBackup(backup)
+	c.runArchive(directory)
+	require.EqualValues(t, 3, synchronizeLog(t, member.openLog(member.client)).Revision)
+}
+
 // A checkpoint may skip revisions, so its hash does not cover the commit before it in a push.
 func TestFederationCacheCannotHideAnOperatorCommitBeforeACheckpoint(t *testing.T) {
 	c, members := startCluster(t, firstASN)

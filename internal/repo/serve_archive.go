@@ -75,6 +75,9 @@ func (r *replica) readArchiveIndex(request *http.Request, cursor api.ArchiveCurs
 		}
 		if index.IsComplete {
 			network.Point = publication.ComputePointVersion(owner.Objects)
+			if network.CommitAttestations, err = r.attestTrailingCommits(owner.Log.Chain); err != nil {
+				return index, err
+			}
 		}
 		index.Networks = append(index.Networks, network)
 	}

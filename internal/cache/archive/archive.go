@@ -44,7 +44,9 @@ type Options struct {
 	Cycle      model.Cycle
 	// MergeTLSUpdates is identity.Credentials.MergeTrustUpdates.
 	MergeTLSUpdates func(accepted, update []byte) ([]byte, error)
-	Logger          *slog.Logger
+	// WatchTrust is identity.Credentials.WatchTrust.
+	WatchTrust func() <-chan struct{}
+	Logger     *slog.Logger
 	// ObserveFailure receives, after each round, why the archive is not saved or not merged, or nil.
 	ObserveFailure func(error)
 }
@@ -66,6 +68,9 @@ type Archive struct {
 	// retryAt is when the networks that have failed, and failure says why, are compared again.
 	retryAt time.Time
 	failure error
+	// trustChanged and attestedAt belong to scheduleAttestationRenewal.
+	trustChanged <-chan struct{}
+	attestedAt   time.Time
 }
 
 // New returns an Archive that does nothing until Run.
@@ -156,6 +161,7 @@ func (a *Archive) takeMirrorChanges() {
 
 func (a *Archive) runRound(ctx context.Context) error {
 	a.takeMirrorChanges()
+	a.scheduleAttestationRenewal()
 	if a.failure != nil && !time.Now().Before(a.retryAt) {
 		a.cursor = api.ArchiveCursor{}
 	}

@@ -32,6 +32,8 @@ type network struct {
 	// held is the latest version of the point that the cache has seen, unless the repository has refused that.
 	held    api.ArchivedPoint
 	version api.PointVersion
+	// commitAttestations holds the latest api.NetworkIndex.CommitAttestations.
+	commitAttestations map[authority.Hash][]byte
 	// mirrored is the point as the cache's mirror has it.
 	mirrored  map[string][]byte
 	file      *durable.AppendFile
@@ -40,8 +42,9 @@ type network struct {
 
 // pointFrame is one change of a point, in JSON. A withdrawn object has no content.
 type pointFrame struct {
-	Objects  map[string][]byte    `json:"objects,omitempty"`
-	Rollover api.AttestedRollover `json:"rollover,omitzero"`
+	Objects            map[string][]byte         `json:"objects,omitempty"`
+	Rollover           api.AttestedRollover      `json:"rollover,omitzero"`
+	CommitAttestations map[authority.Hash][]byte `json:"commit_attestations,omitempty"`
 }
 
 func parsePointFileName(name string) (asn uint32, ok bool) {
@@ -58,7 +61,7 @@ func parseObjectURI(uri string) (asn uint32, ok bool) {
 func loadNetwork(options *Options, asn uint32) *network {
 	n := &network{
 		options: options, logs: map[authority.ID]*logclient.Log[struct{}]{}, mirrored: map[string][]byte{},
-		held: api.ArchivedPoint{ASN: asn, Objects: map[string][]byte{}},
+		held: api.ArchivedPoint{ASN: asn, Objects: map[string][]byte{}}, commitAttestations: map[authority.Hash][]byte{},
 	}
 	file, frames, err := durable.OpenAppendFile(filepath.Join(options.Directory, fmt.Sprintf(pointFileNameFormat, asn)), pointFormat)
 	n.file = file
@@ -82,6 +85,7 @@ func (n *network) applyFrame(frame pointFrame) {
 	for uri, content := range frame.Objects {
 		publication.ApplyChanges(n.held.Objects, []publication.Change{{URI: uri, Content: content}})
 	}
+	maps.Copy(n.commitAttestations, frame.CommitAttestations)
 	if frame.Rollover.Version != 0 {
 		n.held.Rollover = frame.Rollover
 	}
@@ -96,7 +100,7 @@ func (n *network) recordFrame(frame pointFrame) {
 	}
 	if n.file.GetSize() > rewriteFactor*byteCount+rewriteSlackBytes {
 		n.file.ReplaceFrames()
-		frame = pointFrame{n.held.Objects, n.held.Rollover}
+		frame = pointFrame{n.held.Objects, n.held.Rollover, n.commitAttestations}
 	}
 	content, _ := json.Marshal(frame) // The repository has limited the times to years that JSON can hold.
 	n.file.AppendFrame(content)
@@ -123,7 +127,8 @@ func (n *network) openLog(id authority.ID) {
 	if n.logs[id] == nil { // The repository checks the signers of whatever is pushed.
 		n.logs[id], _ = logclient.Open(logclient.Options[struct{}]{ // It fails only without Fold or IsTrustedKey.
 			ID: id, Fold: logclient.NoFold{}, IsTrustedKey: func(model.SKI) bool { return true },
-			Repository: n.options.Repository, Directory: n.options.Directory, Logger: n.options.Logger,
+			Repository: attestingRepository{n.options.Repository, n.commitAttestations},
+			Directory:  n.options.Directory, Logger: n.options.Logger,
 		})
 	}
 }
@@ -141,9 +146,9 @@ func (n *network) mergeWithRepository(ctx context.Context, listed api.NetworkInd
 			err, n.isUnsaved = errors.Join(err, logErr), true
 		}
 	}
-	isUnattested := listed.Rollover.Version == n.held.Rollover.Version && len(listed.Rollover.Attestation) > 0 &&
-		len(n.held.Rollover.Attestation) == 0 // An earlier release has stored it.
-	if listed.Rollover.Version > n.held.Rollover.Version || isUnattested {
+	n.renewAttestations(listed)
+	isRenewed := isComplete && listed.Rollover.Version == n.held.Rollover.Version && len(listed.Rollover.Attestation) > 0
+	if listed.Rollover.Version > n.held.Rollover.Version || isRenewed {
 		n.recordFrame(pointFrame{Rollover: listed.Rollover})
 	}
 	pushed := n.held

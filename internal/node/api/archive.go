@@ -33,10 +33,12 @@ type ArchiveIndex struct {
 // NetworkIndex describes what the repository holds for one CA.
 type NetworkIndex struct {
 	// Log has no Enrolment, and Head is zero, if the network has no log.
-	Log      authority.ID     `json:"log"`
-	Head     authority.Hash   `json:"head,omitzero"`
-	Point    PointVersion     `json:"point,omitzero"`
-	Rollover AttestedRollover `json:"rollover,omitzero"`
+	Log   authority.ID   `json:"log"`
+	Head  authority.Hash `json:"head,omitzero"`
+	Point PointVersion   `json:"point,omitzero"`
+	// CommitAttestations, in a complete index, has a new attestation of each operator's commit that no signed commit follows.
+	CommitAttestations map[authority.Hash][]byte `json:"commit_attestations,omitempty"`
+	Rollover           AttestedRollover          `json:"rollover,omitzero"`
 }
 
 // AttestedRollover is a record with the signature of the replica that has listed it, without which a cache cannot return it.
