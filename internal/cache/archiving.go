@@ -43,7 +43,7 @@ func addArchive(node *daemon.Daemon, settings *Config, mirror repository) (repos
 	client := publication.NewClient(node.Credentials, settings.Repository, cycle)
 	held := archive.New(archive.Options{
 		Directory: filepath.Join(settings.DataDirectory.String(), archiveDirectoryName), Repository: client, Cycle: model.Cycle(cycle),
-		MergeTLSUpdates: node.Credentials.MergeTrustUpdates, Logger: node.Logger,
+		MergeTLSUpdates: node.Credentials.MergeTrustUpdates, WatchTrust: node.Credentials.WatchTrust, Logger: node.Logger,
 		ObserveFailure: func(err error) {
 			node.Alarms.Set(err != nil, alarmArchiveFailed, daemon.SeverityWarning,
 				fmt.Sprintf("the copy of the repository is not saved, or what the repository has lost is not returned: %v", err))

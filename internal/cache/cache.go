@@ -17,6 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/node/renewal"
 	"pathseal.example/pathseal/internal/report"
+	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/revocation/feed"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/rrdp"
@@ -79,6 +80,7 @@ func runCache(ctx context.Context, configPath string, discardingSync DiscardingS
 	server = rtr.NewServer(rtr.ServerOptions{
 		Cycle: cycle, SessionID: sessionID, FirstSerial: rand.Uint32(), Credentials: node.Credentials, SessionLimit: sessionLimit,
 		OnReport: forwarder.Submit, OnDisconnect: forwarder.MarkDisconnected, OnRefreshRequest: func() { reader.requestRead() },
+		OnBatch:        func(batch revocation.Batch) { addReturnedBatch(batch, verifier, records, reader) },
 		ForwardRenewal: node.SendRenewal, GetRepositoryTime: recordReader.GetRepositoryTime, Logger: node.Logger,
 	})
 	output := newPublisher(tal, server, records.GetLog, node.Alarms, cycle)
@@ -107,7 +109,7 @@ func runCache(ctx context.Context, configPath string, discardingSync DiscardingS
 	tasks = append(tasks, newTask(reader.runReads), newTask(output.runTimer), newTask(forwarder.Run),
 		newTask(func(ctx context.Context) { output.saveEndedOrigins(ctx, endedOriginsPath, node.Logger) }),
 		newTask(func(ctx context.Context) { records.run(ctx, cycle, node.Alarms) }),
-		newTask(follower.run),
+		newTask(follower.run), newTask((&batchDistributor{publisher: output, store: records}).run),
 		newListenerTask(settings.Listen, server.ServeTLS), newListenerTask(settings.TCPListen, server.ServeTCP))
 	if settings.Push {
 		tasks = append(tasks, newTask(reader.runLongPoll))

@@ -38,8 +38,7 @@ type revocationStore struct {
 // storedBatch is one frame of the file.
 type storedBatch struct {
 	revocation.Batch
-	records []*revocation.Record
-	frame   []byte
+	encoded *revocation.EncodedBatch
 }
 
 // openRevocationStore returns a usable store even with an error. The repository then supplies the missing records.
@@ -52,13 +51,9 @@ func openRevocationStore(path string) (*revocationStore, error) {
 // parseBatches skips a malformed frame.
 func parseBatches(frames [][]byte) (batches []storedBatch, firstErr error) {
 	for _, frame := range frames {
-		batch := storedBatch{frame: frame}
-		err := json.Unmarshal(frame, &batch.Batch)
-		if err == nil {
-			batch.records, err = revocation.ParseRecords(batch.Records)
-		}
+		batch, encoded, err := revocation.ParseBatch(frame)
 		if firstErr = cmp.Or(firstErr, err); err == nil {
-			batches = append(batches, batch)
+			batches = append(batches, storedBatch{batch, encoded})
 		}
 	}
 	return batches, firstErr
@@ -67,7 +62,7 @@ func parseBatches(frames [][]byte) (batches []storedBatch, firstErr error) {
 func buildLog(batches []storedBatch) *revocation.Log {
 	groups := make([][]*revocation.Record, len(batches))
 	for index, batch := range batches {
-		groups[index] = batch.records
+		groups[index] = batch.encoded.Records
 	}
 	return revocation.NewLog(groups...)
 }
@@ -102,12 +97,25 @@ func (s *revocationStore) readBatches(isSelected func(*revocation.Record) bool) 
 		err = nil
 	}
 	batches, _ := parseBatches(frames) // openRevocationStore has reported a malformed frame.
-	return slices.DeleteFunc(batches, func(batch storedBatch) bool { return !slices.ContainsFunc(batch.records, isSelected) }), err
+	isOmitted := func(batch storedBatch) bool { return !slices.ContainsFunc(batch.encoded.Records, isSelected) }
+	return slices.DeleteFunc(batches, isOmitted), err
+}
+
+// findBatches returns the saved batches that have a key of records. It also returns an error if others may still be unsaved.
+func (s *revocationStore) findBatches(records revocation.Set) ([]storedBatch, error) {
+	noWait, cancel := context.WithCancel(context.Background())
+	cancel()
+	saveErr := s.file.WaitUntilSaved(noWait)
+	stored, err := s.readBatches(func(record *revocation.Record) bool { return records.FindRecord(record.KeyID) != nil })
+	if len(buildLog(stored).ListUncovered(records)) > 0 {
+		err = cmp.Or(err, saveErr)
+	}
+	return stored, err
 }
 
 // ListBatches implements feed.Holder.
 func (s *revocationStore) ListBatches(missing revocation.Set) (batches []revocation.Batch, err error) {
-	stored, err := s.readBatches(func(record *revocation.Record) bool { return missing.FindRecord(record.KeyID) != nil })
+	stored, err := s.findBatches(missing)
 	for _, batch := range stored {
 		batches = append(batches, batch.Batch)
 	}
@@ -131,7 +139,7 @@ func (s *revocationStore) removeExpiredBatches(ctx context.Context, now time.Tim
 	}
 	frames := make([][]byte, len(batches))
 	for index, batch := range batches {
-		frames[index] = batch.frame
+		frames[index] = batch.encoded.Content
 	}
 	next := buildLog(batches)
 	s.mutex.Lock()

@@ -120,3 +120,25 @@ func TestStoreKeepsItsCursorThroughARestartAndDropsExpiredBatches(t *testing.T) 
 	require.Equal(t, revocation.CauseEmergency, restarted.GetLog().FindRecord(live).Cause)
 	require.Len(t, testutil.Must(restarted.ListBatches(restarted.GetLog().Set)), 2)
 }
+
+func TestRoutersGetTheBatchOfARevocationOnlyWhileItsKeyIsPublished(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *cacheFixture) {
+		f.startCache(true)
+		distributor := &batchDistributor{publisher: f.publisher, store: f.records}
+		addRecords(f.records, revocation.CauseEmergency, testLifetime, model.KeyID{ASN: 1, SKI: f.keys[0]})
+		addRecords(f.records, revocation.CauseScheduled, testLifetime, model.KeyID{ASN: 2, SKI: f.keys[1]})
+		addRecords(f.records, revocation.CauseEmergency, testLifetime, model.KeyID{ASN: 2})
+		require.False(t, distributor.updateBatches())
+		require.False(t, distributor.updateBatches(), "the batch is not saved yet")
+		require.NoError(t, f.records.file.Flush())
+		require.True(t, distributor.updateBatches())
+		require.Len(t, distributor.batches, 1)
+		require.Equal(t, f.keys[0], distributor.batches[0].Records[0].SKI)
+
+		f.members[0].removeRouterKey(f.keys[0])
+		f.publishPoint(f.members[0].reissueManifest(testLifetime))
+		f.expectKeysAfter(time.Second)
+		require.True(t, distributor.updateBatches())
+		require.Empty(t, distributor.batches)
+	})
+}

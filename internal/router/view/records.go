@@ -91,6 +91,21 @@ func (s *cacheSession) AddRevocations(records []*revocation.Record, next revocat
 	}
 }
 
+// GetBatches implements rtr.BatchHolder.
+func (s *cacheSession) GetBatches() revocation.HeldBatches {
+	s.owner.mutex.Lock()
+	defer s.owner.mutex.Unlock()
+	return s.owner.selector.batches
+}
+
+// AddBatch implements rtr.BatchHolder. The batch has no effect on the view.
+func (s *cacheSession) AddBatch(batch *revocation.EncodedBatch) {
+	s.owner.mutex.Lock()
+	defer s.owner.mutex.Unlock()
+	s.owner.selector.batches = s.owner.selector.batches.AddBatch(batch, time.Now())
+	notify.Send(s.owner.saveRequested)
+}
+
 // storeRecords requires s.owner.mutex, and must be followed by updateView.
 func (s *cacheSession) storeRecords() {
 	if s.receivedCursor != nil {

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -79,6 +80,19 @@ func TestRestartedRouterWaitsForAttestedView(t *testing.T) {
 	f.expectView(f.attestedWait, 9)
 	f.deliverLater(firstStandardCache, 2, 9)
 	f.expectView(0, 2, 9)
+}
+
+func TestSignedBatchSurvivesRestarts(t *testing.T) {
+	f := newMixedFixture(t)
+	records := revocation.AppendRecords(nil, []*revocation.Record{{KeyID: createKeys(1)[0].KeyID, ExpiresAt: time.Unix(1e10, 0)}})
+	content, err := json.Marshal(revocation.Batch{Records: records})
+	require.NoError(t, err)
+	_, batch, err := revocation.ParseBatch(content)
+	require.NoError(t, err)
+	f.batches = f.batches.AddBatch(batch, time.Now())
+	f.restartRouter()
+	f.restartRouter()
+	require.Equal(t, revocation.HeldBatches{batch}, f.batches)
 }
 
 func TestReloadKeepsFreshAttestedView(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/aspa"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
@@ -55,6 +56,7 @@ type selector struct {
 	// nextKeyExpiry is the earliest expiry in view.Keys, or zero if there is none.
 	nextKeyExpiry time.Time
 	records       recordUnion
+	batches       revocation.HeldBatches
 	// repositoryClock has arrived with the latest records.
 	repositoryClock clock.Remote
 	// recordedRetiredKeys lists the retired keys in view.records.

@@ -56,7 +56,8 @@ func newCacheSession(owner *Client, config sessionConfig) *cacheSession {
 
 func (s *cacheSession) createClientOptions() rtr.ClientOptions {
 	return rtr.ClientOptions{Address: s.address, PlainTCP: s.isPlainTCP, ROAOnly: s.isROASource,
-		Credentials: s.owner.options.Credentials, Cycle: s.owner.options.Cycle, Handler: s, Revocations: s, SharedKeys: &s.owner.sharedKeys}
+		Credentials: s.owner.options.Credentials, Cycle: s.owner.options.Cycle, Handler: s, Revocations: s, Batches: s,
+		SharedKeys: &s.owner.sharedKeys}
 }
 
 // VerifyAttestation implements rtr.Handler.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
@@ -31,8 +32,9 @@ type savedState struct {
 	records     map[string]cacheRecords
 	withdrawals withdrawalSet
 	// keys reveals what a standard cache withdraws while the router is down. Only the IDs are saved.
-	keys []Key
-	view viewOrigin
+	keys    []Key
+	view    viewOrigin
+	batches revocation.HeldBatches
 }
 
 // viewOrigin is the epoch of a view and the address of its cache.
@@ -51,6 +53,8 @@ type stateChange struct {
 	AddedKeys        []model.KeyID `json:"added_keys,omitempty"`
 	RemovedKeys      []model.KeyID `json:"removed_keys,omitempty"`
 	View             *viewOrigin   `json:"view,omitempty"`
+	// AddedBatches holds each revocation.EncodedBatch.Content. A batch needs no change to leave.
+	AddedBatches [][]byte `json:"added_batches,omitempty"`
 }
 
 type cacheChange struct {
@@ -60,7 +64,7 @@ type cacheChange struct {
 
 func (s *selector) getSavedState() savedState {
 	last := s.getLastView()
-	state := savedState{s.records.byCache, s.withdrawals, last.Keys, viewOrigin{last.Position.Epoch, s.savedSource}}
+	state := savedState{s.records.byCache, s.withdrawals, last.Keys, viewOrigin{last.Position.Epoch, s.savedSource}, s.batches}
 	if s.view != nil {
 		state.view.Source = s.view.sourceAddress
 	}
@@ -68,7 +72,7 @@ func (s *selector) getSavedState() savedState {
 }
 
 func (s savedState) countItems() int {
-	count := len(s.withdrawals) + len(s.keys)
+	count := len(s.withdrawals) + len(s.keys) + 2*s.batches.CountBytes()/maxBytesPerItem
 	for _, supplied := range s.records {
 		count += len(supplied.Set)
 	}
@@ -108,6 +112,11 @@ func (s savedState) encodeChange(previous savedState) []byte {
 			change.RemovedKeys = append(change.RemovedKeys, key.Item.KeyID)
 		} else {
 			change.AddedKeys = append(change.AddedKeys, key.Item.KeyID)
+		}
+	}
+	for _, batch := range s.batches {
+		if !slices.Contains(previous.batches, batch) {
+			change.AddedBatches = append(change.AddedBatches, batch.Content)
 		}
 	}
 	if s.view != previous.view {
@@ -153,6 +162,11 @@ func (s *selector) restoreState(changes []stateChange) {
 		}
 		for _, id := range change.AddedKeys {
 			keys[id] = true
+		}
+		for _, content := range change.AddedBatches {
+			if _, batch, err := revocation.ParseBatch(content); err == nil {
+				s.batches = s.batches.AddBatch(batch, time.Now())
+			}
 		}
 		if change.View != nil {
 			s.savedView.Position.Epoch, s.savedSource = change.View.Epoch, change.View.Source

@@ -51,6 +51,8 @@ type ClientOptions struct {
 	Handler     Handler
 	// Revocations, if set, is called like Handler.
 	Revocations RevocationReceiver
+	// Batches is optional, and requires Revocations.
+	Batches BatchHolder
 	// SharedKeys may be nil.
 	SharedKeys *SharedKeys
 	// Identity, unless zero, is the only server that is accepted.

@@ -28,6 +28,7 @@ type clientSession struct {
 	probes              []api.Probe
 	// isSubscribed means that the cache sends revocation records instead of retired keys.
 	isSubscribed bool
+	batches      batchExchange
 	// queriedAt, on clock.Now, precedes the latest query.
 	queriedAt time.Duration
 	// attestation is the latest one received. The cache omits it while the position is unchanged.
@@ -141,6 +142,9 @@ func (s *clientSession) receiveTransfer(pending *transfer) (*Update, error) {
 // waitForNotify returns nil after a Serial Notify or at deadline.
 func (s *clientSession) waitForNotify(deadline time.Time) error {
 	for !s.notified {
+		if err := s.returnBatches(); err != nil {
+			return err
+		}
 		err := s.waitForInput(deadline)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			return nil
@@ -178,6 +182,8 @@ func (s *clientSession) dispatchPDU() (pdu, error) {
 		return nil, nil
 	case typeRevocations:
 		return nil, s.receiveRevocations(message)
+	case typeRecordList, typeSignedBatch:
+		return nil, s.receiveBatchPDU(message)
 	case typeProbes:
 		s.probes, err = parseProbes(message, s.probes)
 		if err == nil {

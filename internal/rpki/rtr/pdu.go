@@ -66,6 +66,8 @@ const (
 	typeSubscription   pduType = 201
 	typeRevocations    pduType = 202
 	typeRenewedChain   pduType = 203
+	typeRecordList     pduType = 204
+	typeSignedBatch    pduType = 205
 )
 
 // ErrorCode is the code of an Error Report PDU.
@@ -158,7 +160,7 @@ func getLengthLimits(version uint8, kind pduType, extended bool) (minimum, maxim
 		return 8 + cursorLength, maxListPDULength
 	case typeAttestation:
 		return 8, maxAttestationLength
-	case typeViewStatus, typeProbes, typeReport:
+	case typeViewStatus, typeProbes, typeReport, typeRecordList, typeSignedBatch:
 		return 8, maxListPDULength
 	case typeReportDetails:
 		return 8, maxReportDetailsLength

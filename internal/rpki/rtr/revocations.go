@@ -50,8 +50,8 @@ func (d *decoder) readCursor() revocation.Cursor {
 	return revocation.Cursor{Length: d.readUint64(), Hash: d.readUint64()}
 }
 
-func (e *encoder) addSubscription(cursor revocation.Cursor) {
-	defer e.endPDU(e.beginPDU(typeSubscription, repositoryTimeBit))
+func (e *encoder) addSubscription(cursor revocation.Cursor, flags uint16) {
+	defer e.endPDU(e.beginPDU(typeSubscription, repositoryTimeBit|flags))
 	e.addCursor(cursor)
 }
 
@@ -70,6 +70,7 @@ func (s *serverSession) handleSubscription(message pdu) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.sentRevocations, s.sendsRepositoryTime = new(newDecoder(message).readCursor()), message.getField()&repositoryTimeBit != 0
+	s.acceptsBatches = message.getField()&acceptsBatchesBit != 0
 }
 
 // findUnsentRevocations returns the log of current, which may be nil, if the router has subscribed and lacks its end. It requires s.mutex.
@@ -121,7 +122,11 @@ func (s *Server) listRecords(log *revocation.Log, start revocation.Cursor) *reco
 func (s *clientSession) subscribeToRevocations() error {
 	output := encoder{version: s.version}
 	if receiver := s.client.options.Revocations; receiver != nil && s.hasLatestExtensions() {
-		output.addSubscription(receiver.GetRevocationCursor())
+		var flags uint16
+		if s.client.options.Batches != nil {
+			flags = acceptsBatchesBit
+		}
+		output.addSubscription(receiver.GetRevocationCursor(), flags)
 		s.isSubscribed = true
 	}
 	return s.flushOutput(&output)

@@ -46,6 +46,8 @@ type ServerOptions struct {
 	OnRefreshRequest func()
 	// OnDisconnect, likewise, receives the last report of a router whose process seems to have ended. See disconnect.go.
 	OnDisconnect func(api.RouterReport)
+	// OnBatch, if set, receives each unverified batch that a router returns. It is called concurrently.
+	OnBatch func(revocation.Batch)
 	// ForwardRenewal, if set, passes on the verified requests of RenewalProtocol.
 	ForwardRenewal func(context.Context, identity.RenewalRequest) (api.RenewalAnswer, error)
 	// GetRepositoryTime, if set, returns the time that accompanies revocation records, or zero for none.
@@ -63,6 +65,7 @@ type Server struct {
 	// revocations is nil before the first SetRevocations.
 	revocations    atomic.Pointer[revocation.Log]
 	lastRecordPage atomic.Pointer[recordPage]
+	batches        atomic.Pointer[revocation.HeldBatches]
 	// heldKeysByAddress maps a netip.Addr to a serverSession.heldKeys while the data is stale.
 	heldKeysByAddress sync.Map
 
@@ -76,6 +79,7 @@ func NewServer(options ServerOptions) *Server {
 	server := &Server{options: options, sessions: map[*serverSession]struct{}{}}
 	server.connectionLog = rate.Sometimes{First: 10, Interval: 10 * time.Second}
 	server.probes.Store(new(probeLists))
+	server.batches.Store(new(revocation.HeldBatches))
 	return server
 }
 

@@ -59,6 +59,8 @@ type serverSession struct {
 	// sentRevocations is nil unless the router has subscribed to the revocation records.
 	sentRevocations     *revocation.Cursor
 	sendsRepositoryTime bool
+	acceptsBatches      bool
+	sentBatches         *revocation.HeldBatches
 }
 
 // getSessionID returns a different ID for each protocol version, as RFC 8210 recommends.
@@ -103,6 +105,10 @@ func (s *serverSession) handleRequests() error {
 			s.details, err = parseReportDetails(message)
 		case typeSubscription:
 			s.handleSubscription(message)
+		case typeRecordList:
+			err = s.answerRecordList(message)
+		case typeSignedBatch:
+			err = s.handleBatch(message)
 		case typeRefreshRequest:
 			s.refreshRequestedAt.Store(int64(clock.Now()))
 			if callback := s.server.options.OnRefreshRequest; callback != nil {
@@ -321,6 +327,7 @@ func (s *serverSession) sendNotifications() error {
 		output.addProbes(s.sentProbes, probes)
 		s.sentProbes = probes
 	}
+	s.addUnsentBatches(output)
 	return s.flushOutput(output)
 }
 
