@@ -103,12 +103,18 @@ func runCache(ctx context.Context, configPath string, discardingSync DiscardingS
 	reader.replicaCount = len(settings.Repository)
 	replicas := failover.NewGroup(settings.Repository, cycle)
 	follower := &revocationFollower{fetcher: reader, replicas: replicas, readChanges: recordReader.ReadChanges, isPushed: settings.Push}
+	renewer := &batchRenewer{records, node.Credentials, func(ctx context.Context, keys []model.KeyID) (revocation.Batch, error) {
+		return failover.Call(ctx, replicas, 0, func(ctx context.Context, attempt failover.Attempt) (revocation.Batch, error) {
+			return recordReader.FetchVerifiedBatch(ctx, attempt.BaseURL, keys)
+		})
+	}}
 	registerAPI(node, reader)
 	registerMetrics(node, reader)
 
 	tasks = append(tasks, newTask(reader.runReads), newTask(output.runTimer), newTask(forwarder.Run),
 		newTask(func(ctx context.Context) { output.saveEndedOrigins(ctx, endedOriginsPath, node.Logger) }),
 		newTask(func(ctx context.Context) { records.run(ctx, cycle, node.Alarms) }),
+		newTask(func(ctx context.Context) { renewer.run(ctx, model.Cycle(cycle)) }),
 		newTask(follower.run), newTask((&batchDistributor{publisher: output, store: records}).run),
 		newListenerTask(settings.Listen, server.ServeTLS), newListenerTask(settings.TCPListen, server.ServeTCP))
 	if settings.Push {

@@ -9,6 +9,8 @@ the federation's caches could not return the emergency, and the key stayed activ
 after each change of its TLS trust, and hourly, which covers an expiry. It stores them, and substitutes them in a push. Accepting a revoked attester was rejected,
 because a revoked replica and a cache could then decommission any router.
 
-**Test.** `TestFederationCacheReturnsAnOperatorCommitWhoseFirstAttestationIsInvalid`.
+A cache's signed batches of revocation records had the same flaw, so it now fetches those of a revoked signer again, unless the revocation was scheduled.
+
+**Test.** `TestFederationCacheReturnsAnOperatorCommitWhoseFirstAttestationIsInvalid`, `TestBatchOfARevokedSignerIsRenewedOnce`.
 
 **Cost.** One complete index per federation cache and hour. The index and the cache's point files have a new optional field.

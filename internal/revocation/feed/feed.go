@@ -217,6 +217,15 @@ func (r *Reader) fetchBatch(ctx context.Context, baseURL string, request revocat
 	return nil
 }
 
+// FetchVerifiedBatch returns a new batch of those of keys that the replica has, without passing it to the holder. It may be empty.
+func (r *Reader) FetchVerifiedBatch(ctx context.Context, baseURL string, keys []model.KeyID) (batch revocation.Batch, err error) {
+	err = r.client.Post(ctx, baseURL+revocation.PathBatch, revocation.BatchRequest{Keys: keys, IsRetry: true}, &batch)
+	if err == nil && len(batch.Records) > 0 {
+		_, err = r.verifier.VerifyBatch(batch)
+	}
+	return batch, err
+}
+
 // returnMissingRecords sends the replica the holder's records after local that received lacks, and returns the end of those.
 func (r *Reader) returnMissingRecords(
 	ctx context.Context, baseURL string, local revocation.Cursor, received revocation.Set,
