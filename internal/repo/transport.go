@@ -255,8 +255,12 @@ func (t *transport) postBatch(ctx context.Context, peerID uint64, batch messageB
 	idleClients := t.peers[peerID].idleClients
 	client := <-idleClients
 	defer func() { idleClients <- client }()
-	ctx, cancel := context.WithTimeout(ctx, t.computeTimeout(len(batch.data)))
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := t.computeTimeout(len(batch.data))
+	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("the request has made no progress for %s", timeout)) })
+	defer timer.Stop()
+	ctx = httpapi.WithUploadObserver(ctx, func() { timer.Reset(timeout) })
 	url := fmt.Sprintf("%s%s?%s=%d", t.getReplica(peerID).Address, pathMessages, parameterBatchNumber, batch.number)
 	return client.Post(ctx, url, bytes.NewReader(batch.data), nil)
 }

@@ -95,6 +95,14 @@ func (a Attempt) TrackProgress(body io.Reader) io.Reader {
 	return &progressReader{body: body, attempt: a}
 }
 
+// TrackUpload returns a context whose request postpones hedging and the timeout while the replica keeps receiving its body.
+func (a Attempt) TrackUpload(ctx context.Context) context.Context {
+	return httpapi.WithUploadObserver(ctx, func() {
+		a.transfer.blockCount.Add(1)
+		notify.Send(a.progress)
+	})
+}
+
 type progressReader struct {
 	body      io.Reader
 	attempt   Attempt

@@ -79,7 +79,7 @@ func (t *renewingTransport) getCurrent() *http.Transport {
 // whose certificate has been revoked or has expired since the handshake.
 func (t *renewingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx := httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: t.closeIfRevoked})
-	response, err := t.getCurrent().RoundTrip(request.WithContext(ctx))
+	response, err := t.getCurrent().RoundTrip(requestUploadProgress(request.WithContext(ctx)))
 	if err != nil || response.TLS == nil {
 		return response, err
 	}

@@ -230,7 +230,7 @@ func limitBodyDuration(handler http.Handler) http.HandlerFunc {
 		if request.ContentLength != 0 {
 			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(readHeaderTimeout))
 		}
-		handler.ServeHTTP(writer, request)
+		handler.ServeHTTP(writer, reportUploadProgress(writer, request))
 	}
 }
 

@@ -34,7 +34,7 @@ type replicaResponse struct {
 func (c *Client) sendRequest(
 	ctx context.Context, attempt failover.Attempt, method, path, contentType string, content []byte,
 ) (replicaResponse, error) {
-	request, err := http.NewRequestWithContext(ctx, method, attempt.BaseURL+path, bytes.NewReader(content))
+	request, err := http.NewRequestWithContext(attempt.TrackUpload(ctx), method, attempt.BaseURL+path, bytes.NewReader(content))
 	if err != nil {
 		return replicaResponse{}, err
 	}

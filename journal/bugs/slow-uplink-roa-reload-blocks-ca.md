@@ -1,0 +1,9 @@
+# A ROA reload on a slow uplink blocks the CA
+
+A model tester found it. At 1 Mbit/s, a commit of 400,000 ROA payloads went to all five replicas at once, every copy timed out, and the CA repeated that for ever.
+
+**Cause.** An upload reported no progress to the failover, whose hedge delay assumed 1 MB/s.
+
+**Fix.** The [receiver's progress reports](slow-link-never-delivers-snapshot.md) postpone the hedge and the timeout, as the bytes of a response do. That entry has the tests and the cost.
+
+**Not covered.** The commit is still one upload, and an emergency's commit waits for its end.
