@@ -153,6 +153,20 @@ func TestRevocationNeedsOnlyAMajorityOfDisks(t *testing.T) {
 	}
 }
 
+func TestRevocationNeedsOnlyOneReplicaThatKnowsTheKey(t *testing.T) {
+	c, members := startCluster(t, firstASN)
+	keys := []routerKey{members[0].certifyRouter("r1"), members[0].certifyRouter("r2")}
+	require.NoError(t, members[0].publishKeys(t, keys))
+	c.requireMirrored(c.newMirror(0), members[0])
+	c.killReplicas(1, 2)
+	c.wipeDisks(3, 4)
+	c.startReplicas(3, 4)
+	requireRevoked(t, c.newOperatorClient(firstASN, 0), revocation.Request{SKI: keys[0].SKI})
+	c.waitForRecord(3, keys[0], revocation.CauseEmergency)
+	requireRevoked(t, c.newOperatorClient(0, 0), revocation.Request{SKI: keys[1].SKI})
+	c.waitForRecord(4, keys[1], revocation.CauseFederation)
+}
+
 func TestRecordHasThePublicKeyOfAWithdrawnCertificate(t *testing.T) {
 	c, members := startCluster(t, firstASN)
 	member := members[0]

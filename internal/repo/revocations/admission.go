@@ -7,6 +7,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -54,6 +55,34 @@ func admitRequest(
 			"key %s is revoked, and its record has reached the limit of %d versions", key.SKI, maxVersionCount)
 	}
 	return key, append(records, others...), nil
+}
+
+// lacksKey reports whether the replica's disk is blank, or older than the key.
+func (s *State) lacksKey(ski model.SKI) bool {
+	return s.Epoch == 0 || s.IsAdmitting && len(s.Ledger.ListHolders(ski)) == 0
+}
+
+// admitClaimedKey is admitRequest for a replica that lacks the key, and takes its ASN and expiry from a peer's record.
+// That needs no trust in the peer, since the federation may revoke a key under any ASN, and a member under its own.
+func admitClaimedKey(
+	claimed *revocation.Record, caller identity.Identity, request revocation.Request, now time.Time,
+) ([]*revocation.Record, error) {
+	if claimed.SKI != request.SKI || !caller.IsFederation() && claimed.ASN != caller.ASN {
+		return nil, httpapi.Errorf(http.StatusNotFound, "the replica cannot tell whether %s may revoke key %s of AS%d",
+			caller, claimed.SKI, claimed.ASN)
+	}
+	justification, err := newJustification(caller, request, now)
+	if err != nil {
+		return nil, err
+	}
+	limit := &revocation.Record{KeyID: claimed.KeyID, Cause: revocation.CauseEmergency, RevokedAt: revocation.TruncateTime(now),
+		ExpiresAt: revocation.TruncateTime(now.Add(revocation.CertificateLifetime))}
+	if caller.IsFederation() {
+		limit.Cause = revocation.CauseFederation
+	}
+	record := limit.Intersect(claimed)
+	record.Cause, record.RevokedAt, record.Justification = limit.Cause, limit.RevokedAt, justification
+	return []*revocation.Record{record}, nil
 }
 
 func newJustification(caller identity.Identity, request revocation.Request, now time.Time) (*revocation.Justification, error) {

@@ -23,8 +23,8 @@ type proof struct {
 
 var allowRequester = httpapi.AllowAnyNetwork(identity.RoleCA, identity.RoleOperator)
 
-// admitProof adds the results of admitRequest for the signer of evidence, and returns them.
-func (s *Server) admitProof(evidence proof) (key ledger.Key, records []*revocation.Record, err error) {
+// admitProof adds the results of admitRequest for the signer of evidence, and returns them. claimed is a peer's record of it, or nil.
+func (s *Server) admitProof(evidence proof, claimed *revocation.Record) (key ledger.Key, records []*revocation.Record, err error) {
 	content, err := json.Marshal(evidence)
 	if err != nil || len(content) > maxProofBytes {
 		return key, nil, httpapi.Errorf(http.StatusBadRequest, "the signed request is invalid or exceeds %d bytes", maxProofBytes)
@@ -40,7 +40,11 @@ func (s *Server) admitProof(evidence proof) (key ledger.Key, records []*revocati
 	if err := json.Unmarshal(evidence.Content, &request); err != nil {
 		return key, nil, httpapi.Errorf(http.StatusBadRequest, "content of the request: %w", err)
 	}
-	key, records, err = admitRequest(s.options.GetState(), s.GetLog(), signer, request, evidence.AdmittedAt)
+	if state := s.options.GetState(); claimed != nil && state.lacksKey(request.SKI) {
+		records, err = admitClaimedKey(claimed, signer, request, evidence.AdmittedAt)
+	} else {
+		key, records, err = admitRequest(state, s.GetLog(), signer, request, evidence.AdmittedAt)
+	}
 	if err == nil {
 		records[0].Justification.Proof = string(content)
 		s.addRecords(records)
@@ -48,12 +52,12 @@ func (s *Server) admitProof(evidence proof) (key ledger.Key, records []*revocati
 	return key, records, err
 }
 
-// AdmitRequests implements feed.Holder. It takes nothing from claimed but the requesters' signed requests.
+// AdmitRequests implements feed.Holder. It adds only what the requesters' signed requests in claimed justify.
 func (s *Server) AdmitRequests(claimed []*revocation.Record) {
 	for _, record := range claimed {
 		var evidence proof
 		if record.Justification != nil && json.Unmarshal([]byte(record.Justification.Proof), &evidence) == nil {
-			_, _, _ = s.admitProof(evidence) // A record that this replica cannot verify needs the signatures of two others.
+			_, _, _ = s.admitProof(evidence, record) // A record that this replica cannot verify needs the signatures of two others.
 		}
 	}
 }

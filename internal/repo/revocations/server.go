@@ -104,7 +104,7 @@ func (s *Server) revokeKey(request *http.Request, input revocation.SignedRequest
 	if err := s.limits.waitForQuota(request, 1); err != nil {
 		return revocation.Receipt{}, err
 	}
-	key, records, err := s.admitProof(proof{input, s.options.GetTime()})
+	key, records, err := s.admitProof(proof{input, s.options.GetTime()}, nil)
 	if err != nil {
 		return revocation.Receipt{}, err
 	}
