@@ -7,6 +7,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -26,36 +27,63 @@ func (r *replica) readOrderProgress(request *http.Request, query api.OrderQuery)
 	} else if !current.hasAuthorityLogs() {
 		return api.OrderProgress{}, errNoLogs
 	}
-	progress := api.OrderProgress{Time: r.clock.GetTime().Round(0).UTC(), Progress: []api.MemberProgress{}}
-	for _, order := range current.Ledger.ListOrders() {
-		if (query.ID == "" || query.ID == order.ID) && (caller == 0 || order.IncludesMember(caller)) && !query.IsDraft {
-			progress.Order, progress.SigningStopsAt = order, r.cycle.ComputeSigningStop(order.Deadline)
+	return current.describeOrders(query, caller, presence, r.cycle, r.clock.GetTime().Round(0).UTC()), nil
+}
+
+// describeOrders answers query for the network caller, which is 0 for the federation.
+func (s *state) describeOrders(
+	query api.OrderQuery, caller uint32, presence federationPresence, cycle model.Cycle, now time.Time,
+) api.OrderProgress {
+	describeOrder := func(order ledger.Order) api.OrderProgress {
+		progress := api.OrderProgress{Order: order, Time: now, Progress: []api.MemberProgress{}}
+		if order.ID != "" {
+			progress.SigningStopsAt = cycle.ComputeSigningStop(order.Deadline)
 		}
+		s.addMemberProgress(&progress, caller, presence)
+		return progress
 	}
 	if query.IsDraft {
-		progress.Request = ledger.Decision{Position: current.Ledger.GetPosition() + 1, At: progress.Time}
-		progress.Members = slices.Compact(slices.Sorted(slices.Values(query.Members)))
+		return describeOrder(ledger.Order{
+			Request: ledger.Decision{Position: s.Ledger.GetPosition() + 1, At: now},
+			Members: slices.Compact(slices.Sorted(slices.Values(query.Members))),
+		})
 	}
-	for _, member := range current.Ledger.ListMembers() {
+	var selected ledger.Order
+	for _, order := range s.Ledger.ListOrders() {
+		if (query.ID == "" || query.ID == order.ID) && (caller == 0 || order.IncludesMember(caller)) {
+			selected = order
+		}
+	}
+	progress := describeOrder(selected)
+	isEarlier := func(order *ledger.Order) bool { return query.ID == "" && order.ID != selected.ID }
+	for _, pending := range s.Ledger.ListPendingOrders(caller, isEarlier) {
+		progress.EarlierUnfinished = append(progress.EarlierUnfinished, describeOrder(pending.Order))
+	}
+	return progress
+}
+
+func (s *state) addMemberProgress(progress *api.OrderProgress, caller uint32, presence federationPresence) {
+	for _, member := range s.Ledger.ListMembers() {
 		if !progress.Request.IsSet() || caller != 0 && caller != member.ASN {
 			continue
 		}
-		if row := current.describeMemberProgress(&progress.Order, member.ASN, presence); row.KeyCount > 0 {
+		if row := s.describeMemberProgress(&progress.Order, member.ASN, presence); row.KeyCount > 0 {
 			progress.Progress = append(progress.Progress, row)
 			progress.KeyCount += row.KeyCount
 			progress.RemainingKeyCount += row.RemainingKeyCount
 			progress.OverdueKeyCount += row.OverdueKeyCount
 		}
 	}
-	return progress, nil
 }
 
 func (s *state) describeMemberProgress(order *ledger.Order, asn uint32, presence federationPresence) api.MemberProgress {
 	row := api.MemberProgress{ASN: asn}
 	hasKeyLeft := map[string]bool{}
 	var revokedAt time.Time
+	var revocationPosition uint64
 	for _, key := range s.Ledger.ListOrderedKeys(order, asn) {
 		row.KeyCount++
+		revocationPosition = max(revocationPosition, key.Revocation.Position)
 		hasKeyLeft[key.Router] = hasKeyLeft[key.Router] || !key.IsRevoked()
 		switch endedAt := s.Ledger.GetRevocationTime(&key); {
 		case !key.IsRevoked():
@@ -70,6 +98,8 @@ func (s *state) describeMemberProgress(order *ledger.Order, asn uint32, presence
 	var hasStarted, isUnfinished bool
 	for router := range hasKeyLeft {
 		emergency, isRequested := s.Ledger.GetEmergency(asn, order.FormatEmergencyID(router))
+		// A CA that was cut off records its emergencies only after the deadline, at which the member was done.
+		isRequested = isRequested && (row.RemainingKeyCount > 0 || emergency.Request.Position < revocationPosition)
 		hasStarted, isUnfinished = hasStarted || isRequested, isUnfinished || isRequested && !emergency.Finish.IsSet()
 	}
 	row.RouterCount = len(hasKeyLeft)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -57,6 +58,43 @@ func TestMemberStateInAnOrderDoesNotDependOnThePresenceOfItsCA(t *testing.T) {
 	applyEntry(ledger.Entry{Kind: ledger.KindEmergencyFinished, Member: firstASN, ID: emergencyID})
 	assertState(api.MemberDone, true, true)
 	assert.Empty(t, describeProgress(false).ListManualMembers())
+}
+
+// newOrderedState returns a state with the order "first", which covers the one key of firstASN.
+func newOrderedState() (current *state, applyEntry func(ledger.Entry)) {
+	current = &state{}
+	applyEntry = func(entry ledger.Entry) {
+		entry.Time, entry.ExpiresAt = time.Now(), time.Now().Add(time.Hour)
+		current.Ledger = *current.Ledger.ApplyEntries(entry)
+	}
+	applyEntry(ledger.Entry{Kind: ledger.KindKeyPublished, Member: firstASN, Router: "r1", ASN: firstASN, SKI: model.SKI{1}})
+	applyEntry(ledger.Entry{Kind: ledger.KindReplacementOrdered, ID: "first"})
+	return current, applyEntry
+}
+
+var orderedKeyRevocation = ledger.Entry{Kind: ledger.KindKeyRevoked, Cause: ledger.CauseEmergency, Member: firstASN, SKI: model.SKI{1}}
+
+func TestProgressOfTheLastOrderIncludesEarlierOnesWithKeysLeft(t *testing.T) {
+	current, applyEntry := newOrderedState()
+	applyEntry(ledger.Entry{Kind: ledger.KindReplacementOrdered, ID: "second", Members: []uint32{secondASN}})
+	listEarlier := func(id string, caller uint32) []api.OrderProgress {
+		return current.describeOrders(api.OrderQuery{ID: id}, caller, federationPresence{}, model.Cycle(testCycle), time.Now()).EarlierUnfinished
+	}
+	require.Len(t, listEarlier("", 0), 1)
+	require.Equal(t, "first", listEarlier("", 0)[0].ID)
+	require.Equal(t, 1, listEarlier("", 0)[0].RemainingKeyCount)
+	require.Empty(t, listEarlier("second", 0))
+	require.Empty(t, listEarlier("", secondASN))
+	applyEntry(orderedKeyRevocation)
+	require.Empty(t, listEarlier("", 0))
+}
+
+func TestMemberStaysDoneIfItsCARecordsAnEmergencyAfterTheDeadline(t *testing.T) {
+	current, applyEntry := newOrderedState()
+	order := current.Ledger.ListOrders()[0]
+	applyEntry(orderedKeyRevocation)
+	applyEntry(ledger.Entry{Kind: ledger.KindEmergencyRequested, Member: firstASN, Router: "r1", ID: order.FormatEmergencyID("r1")})
+	require.Equal(t, api.MemberDone, current.describeMemberProgress(&order, firstASN, federationPresence{}).State)
 }
 
 func TestPresenceIsCompleteOnlyIfEveryReplicaIsCovered(t *testing.T) {

@@ -60,6 +60,8 @@ type OrderProgress struct {
 	IsRepeated bool `json:"repeated,omitempty"`
 	KeyCounts
 	Progress []MemberProgress `json:"progress"`
+	// EarlierUnfinished, in the answer to a query without an ID, has the earlier orders that have keys left.
+	EarlierUnfinished []OrderProgress `json:"earlier_unfinished,omitempty"`
 }
 
 // KeyCounts counts the keys that an order covers.

@@ -141,6 +141,11 @@ func showOrderStatus(command *cobra.Command, daemons *fleet.Fleet) error {
 		} else {
 			addOrderProgress(output, &progress)
 		}
+		for _, earlier := range progress.EarlierUnfinished {
+			output.addLine("")
+			output.addLine("An earlier order has keys left.")
+			addOrderProgress(output, &earlier)
+		}
 	})
 }
 
