@@ -127,6 +127,11 @@ func (s *State) getRevocationEntry(key *Key) Entry {
 	return s.log.getEntry(s.log.findIndexAfter(key.Revocation.Position - 1))
 }
 
+// IsRevocationWitnessed reports whether key has a revocation that was not imported, whatever its other entries are.
+func (s *State) IsRevocationWitnessed(key *Key) bool {
+	return key.IsRevoked() && (!key.Imported || !s.getRevocationEntry(key).Imported)
+}
+
 // GetRevocationTime returns when the repository first had the revocation of key, or zero if it has none.
 func (s *State) GetRevocationTime(key *Key) time.Time {
 	if !key.IsRevoked() {

@@ -383,3 +383,16 @@ func TestPagesListEachSelectedEntryOnce(t *testing.T) {
 	}
 	assert.Equal(t, expected, actual)
 }
+
+func TestGapOfARecoveryEndsAtTheRecovery(t *testing.T) {
+	l := newTestLedger(t)
+	l.requireCode("", memberCA, Entry{Kind: KindQuarantined, Router: "a"})
+	recoveredAt := l.now.Add(time.Minute)
+	l.State, l.now = l.BeginEpoch(uint64(recoveredAt.UnixMilli())), l.now.Add(time.Hour)
+	for range 2 {
+		gaps := l.BuildSummary(SummaryQuery{}, l.now).Recoveries
+		require.Len(t, gaps, 1)
+		require.WithinDuration(t, recoveredAt, gaps[0].To, time.Millisecond)
+		l.requireCode("", memberCA, Entry{Kind: KindQuarantined, Router: "b"})
+	}
+}

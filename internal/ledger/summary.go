@@ -30,6 +30,9 @@ type Summary struct {
 	Routers     []Router    `json:"routers"`
 	Keys        KeyList     `json:"keys"`
 	Emergencies []Emergency `json:"emergencies"`
+	// WitnessedRevocations has, sorted, the positions of the unscheduled revocations that were not imported although their
+	// keys are Imported.
+	WitnessedRevocations []uint64 `json:"witnessed_revocations,omitempty"`
 	// PendingOrders lists those that have a key left.
 	PendingOrders []PendingOrder `json:"pending_orders,omitempty"`
 	// Recoveries lists the periods whose entries a recovery of the repository may have lost.
@@ -63,6 +66,12 @@ func (s *State) BuildSummary(query SummaryQuery, now time.Time) Summary {
 		Emergencies: emergencies,
 		Recoveries:  s.listRecoveries(now),
 	}
+	for index := range summary.Keys {
+		if key := &summary.Keys[index]; key.Imported && key.Cause != CauseScheduled && s.IsRevocationWitnessed(key) {
+			summary.WitnessedRevocations = append(summary.WitnessedRevocations, key.Revocation.Position)
+		}
+	}
+	slices.Sort(summary.WitnessedRevocations)
 	summary.PendingOrders = s.ListPendingOrders(query.Member, func(*Order) bool { return true })
 	for _, member := range s.ListMembers() {
 		if isSelected(member.ASN, time.Time{}) {
@@ -81,7 +90,7 @@ func (s *State) MarkRecovery(now time.Time) *State {
 	return s.ApplyEntries(Entry{Time: now, Writer: WriterRepository, Actor: WriterRepository, Kind: KindHistoryGap, Reason: ReasonRecovery})
 }
 
-// listRecoveries returns the period between the entries on either side of each jump of the position by BeginEpoch.
+// listRecoveries returns the period from the entry before each jump of the position by BeginEpoch to that recovery.
 // Nothing proves that the CAs have restored all entries of such a period.
 func (s *State) listRecoveries(now time.Time) (gaps []Gap) {
 	gaps = slices.Clone(s.GetMember(0).Gaps)
@@ -93,8 +102,14 @@ func (s *State) listRecoveries(now time.Time) (gaps []Gap) {
 		})
 		last := s.log.getEntry(start - 1)
 		gap := Gap{From: last.Time, To: now, Reason: ReasonRecovery}
+		nextPosition := s.position
 		if start < entryCount {
-			gap.To = s.log.getEntry(start).Time
+			next := s.log.getEntry(start)
+			gap.To, nextPosition = next.Time, next.Position
+		}
+		// An earlier time is that of a wrong clock at the recovery.
+		if recoveredAt := computeEpochStart(nextPosition).UTC(); recoveredAt.After(gap.From) && recoveredAt.Before(gap.To) {
+			gap.To = recoveredAt
 		}
 		if last.Position < s.position {
 			gaps = append(gaps, gap)

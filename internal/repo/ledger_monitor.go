@@ -136,7 +136,8 @@ func (c ledgerCollector) Describe(descriptions chan<- *prometheus.Desc) {
 func countEmergencies(state *ledger.State) int {
 	emergencies := state.ListEmergencies(func(emergency ledger.Emergency) bool { return !emergency.Imported })
 	return len(emergencies) + len(state.ListUnarchivedKeys(func(key *ledger.Key) bool {
-		return key.Cause == ledger.CauseEmergency && !key.Imported && !slices.ContainsFunc(emergencies, func(emergency ledger.Emergency) bool {
+		isWitnessed := key.Cause == ledger.CauseEmergency && state.IsRevocationWitnessed(key)
+		return isWitnessed && !slices.ContainsFunc(emergencies, func(emergency ledger.Emergency) bool {
 			return emergency.Member == key.Member && emergency.Router == key.Router && emergency.Request.Position < key.Revocation.Position &&
 				(!emergency.Finish.IsSet() || key.Revocation.Position < emergency.Finish.Position)
 		})

@@ -2,11 +2,13 @@ package repo
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 )
 
@@ -25,4 +27,15 @@ func TestEmergencyCounterIncludesRevocationsOutsideAnEmergency(t *testing.T) {
 	requireAppended(t, member.client, ledger.Entry{Kind: ledger.KindFrozen, Member: firstASN})
 	c.waitForAlarm(0, alarmScheduleFrozen, "AS64500")
 	require.Contains(t, string(testutil.Must(c.fetchFile(0, daemon.MetricsPath))), "pathseal_ledger_emergencies_total 2\n")
+}
+
+func TestEmergencyCounterIncludesAWitnessedRevocationOfARestoredKey(t *testing.T) {
+	restored := ledger.Entry{Kind: ledger.KindKeyActivated, Member: firstASN, Router: "r1", SKI: model.SKI{1}, Imported: true}
+	revoked := ledger.Entry{Time: time.Now(), Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: restored.SKI, Cause: ledger.CauseEmergency}
+	for expectedCount, isImported := range []bool{true, false} {
+		revoked.Imported = isImported
+		state := new(ledger.State).ApplyEntries(restored, revoked)
+		require.Equal(t, expectedCount, countEmergencies(state))
+		require.Len(t, state.BuildSummary(ledger.SummaryQuery{}, time.Now()).WitnessedRevocations, expectedCount)
+	}
 }

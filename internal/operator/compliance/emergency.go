@@ -77,7 +77,7 @@ func listEmergencies(summary *ledger.Summary) []*Entry {
 		}) {
 			continue
 		}
-		entry := describeKeyRevocation(key, summary.Time)
+		entry := describeKeyRevocation(key, summary)
 		if isSeparateEmergency(key, entry, rollovers[memberRouter{key.Member, key.Router}], summary.Time) {
 			entries = append(entries, entry)
 		}
@@ -133,12 +133,14 @@ func isSeparateEmergency(key *ledger.Key, entry *Entry, rollovers []rollover, no
 	})
 }
 
-func describeKeyRevocation(key *ledger.Key, now time.Time) *Entry {
+func describeKeyRevocation(key *ledger.Key, summary *ledger.Summary) *Entry {
+	now := summary.Time
+	_, isWitnessed := slices.BinarySearch(summary.WitnessedRevocations, key.Revocation.Position)
 	request := key.Revocation
 	request.At = cmp.Or(key.ReportedStolenAt, request.At)
 	entry := newEmergencyEntry(key.Member, request)
 	entry.KeyID, entry.Router = key.KeyID, key.Router
-	entry.Cause, entry.Imported = key.Cause, key.Imported
+	entry.Cause, entry.Imported = key.Cause, key.Imported && !isWitnessed
 	if endedAt := findEndOfValidity(key, now); endedAt.IsZero() {
 		entry.Verdict, entry.Note = Unknown, "the CA has not published the revocation"
 	} else {
