@@ -331,8 +331,9 @@ func (f *rolloverFollower) printLine(rollover api.Rollover, text string) {
 
 func addRolloverResult(output *textOutput, rollover api.Rollover, hasWaited bool) {
 	if isRevokedWithoutLeader(rollover) && (hasWaited || !rollover.Durable) {
-		output.addLine("%s: revoked key %s, and switched to key %s. Rollover %s is not finished, because the repository has no leader; "+
-			"until it has one, standard validators accept the old key.", rollover.Router, rollover.OldSKI, rollover.NewSKI, rollover.ID)
+		output.addLine("%s: revoked key %s, and switched to key %s. Rollover %s is not finished, because its CA has not published the CRL; "+
+			"until then, standard validators accept the old key. 'pathseal health' shows whether a leader or the CA's key store is missing.",
+			rollover.Router, rollover.OldSKI, rollover.NewSKI, rollover.ID)
 		return
 	}
 	if !hasWaited && rollover.Phase != api.PhasePreempted {
@@ -349,7 +350,7 @@ func addRolloverResult(output *textOutput, rollover api.Rollover, hasWaited bool
 	output.addRow("  new key", describeNewKey(rollover))
 	output.addLine("  stage %.1f s, %s, purge %.1f s", rollover.StageSeconds, describeDrainResult(rollover), rollover.PurgeSeconds)
 	if rollover.SignerNotStopped {
-		output.addLine("  warning: %s", describeSigner(rollover))
+		output.addLine("  warning: %s", describeSigner(rollover)+", and may still sign with the revoked key")
 	}
 	if rollover.SkippedCount > 0 {
 		output.addLine("  %s", describeRouters("the drain was not confirmed by", rollover.Skipped, rollover.SkippedCount))

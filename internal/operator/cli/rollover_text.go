@@ -90,10 +90,10 @@ func describeNewKey(rollover api.Rollover) string {
 	return joinClauses(description, switchResultTexts[rollover.SwitchResult])
 }
 
-// describeSigner returns a warning about a router that may not know of its revocation, or "".
+// describeSigner says that the router did not learn of its revocation, or returns "". It may have switched since.
 func describeSigner(rollover api.Rollover) string {
 	if rollover.SignerNotStopped {
-		return "the router could not be told to stop, and may still sign with the revoked key"
+		return "the router could not be told to stop"
 	}
 	return ""
 }
