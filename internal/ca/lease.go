@@ -95,7 +95,7 @@ func (n *Node) runLease(ctx context.Context) error {
 func (n *Node) observeLease(response api.LeaseResponse, err error) {
 	n.keyRollover.observeLease(response, err)
 	if err == nil {
-		n.Daemon.Alarms.CheckReplicaList(len(n.Settings.Repository), response.ReplicaCount)
+		n.Daemon.CheckReplicaList(n.Settings.Repository, response.ReplicaCount, response.SuccessorReplicas)
 	}
 	if isForbidden := httpapi.GetStatus(err) == http.StatusForbidden; isForbidden || err == nil {
 		n.isUncertified.Store(isForbidden)

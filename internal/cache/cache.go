@@ -100,7 +100,9 @@ func runCache(ctx context.Context, configPath string, discardingSync DiscardingS
 		source, tasks = archived, append(tasks, newTask(runStore), newTask(runArchive))
 	}
 	reader = newFetcher(source, output, cycle)
-	reader.replicaCount = len(settings.Repository)
+	reader.checkReplicaList = func(update *rrdp.Update) {
+		node.CheckReplicaList(settings.Repository, update.ReplicaCount, update.SuccessorReplicas)
+	}
 	replicas := failover.NewGroup(settings.Repository, cycle)
 	follower := &revocationFollower{fetcher: reader, replicas: replicas, readChanges: recordReader.ReadChanges, isPushed: settings.Push}
 	renewer := &batchRenewer{records, node.Credentials, func(ctx context.Context, keys []model.KeyID) (revocation.Batch, error) {

@@ -52,8 +52,8 @@ type fetcher struct {
 	// isRenewalRequested means that a quorum must confirm the next read.
 	isRenewalRequested atomic.Bool
 	pacer              *pace.Pacer
-	// replicaCount is the number of configured replicas.
-	replicaCount int
+	// checkReplicaList, if set, receives each update.
+	checkReplicaList func(*rrdp.Update)
 
 	refetch refetchPolicy
 
@@ -175,7 +175,9 @@ func (f *fetcher) fetchAndPublish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.publisher.alarms.CheckReplicaList(f.replicaCount, update.ReplicaCount)
+	if f.checkReplicaList != nil {
+		f.checkReplicaList(update)
+	}
 	f.publisher.alarms.CheckClock(time.Now().Add(update.ClockOffset).Round(0))
 	err = f.publisher.applyUpdate(update)
 	if result, _ := f.publisher.getResult(); f.refetch.shouldRefetch(result.Problems, time.Now(), f.cycle) {

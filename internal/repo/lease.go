@@ -137,7 +137,8 @@ func (s *state) describeLease(asn uint32, stored leaseState, request api.LeaseRe
 	return api.LeaseResponse{
 		Granted: stored.Token == request.Token, Lease: api.Lease{ASN: asn, LeaseID: stored.ID, Holder: stored.Holder},
 		Predecessor: stored.Predecessor, Version: stored.Version, TrustHash: s.Trust.formatHash(), ReplicaCount: len(s.ReplicaNames),
-		Epoch: s.Position.Epoch,
+		SuccessorReplicas: s.listSuccessorReplicas(),
+		Epoch:             s.Position.Epoch,
 	}
 }
 

@@ -59,3 +59,14 @@ func (r *replica) isServing(ctx context.Context, id uint64, name string) bool {
 	}
 	return status.Name == name && status.Phase == consensus.PhaseServing.String()
 }
+
+// listSuccessorReplicas returns the names of the current replicas that have replaced another.
+func (s *state) listSuccessorReplicas() (names []string) {
+	for _, name := range s.ReplacementNames {
+		if slices.Contains(s.ReplicaNames, name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}

@@ -149,7 +149,7 @@ func (h *host) observeLease(response api.LeaseResponse, err error) {
 	if err != nil {
 		return
 	}
-	h.Daemon.Alarms.CheckReplicaList(len(h.Settings.Repository), response.ReplicaCount)
+	h.Daemon.CheckReplicaList(h.Settings.Repository, response.ReplicaCount, response.SuccessorReplicas)
 	h.Daemon.Alarms.CheckClock(h.repository.EstimateTime())
 	if current := h.term.Load(); response.Granted && !current.isStandby {
 		h.lease.ConfirmRecovery()

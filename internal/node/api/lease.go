@@ -111,6 +111,8 @@ type LeaseResponse struct {
 	HasRenewalRequests bool `json:"has_renewal_requests,omitempty"`
 	// ReplicaCount is the number of the repository's replicas.
 	ReplicaCount int `json:"replica_count,omitempty"`
+	// SuccessorReplicas names those that have replaced another.
+	SuccessorReplicas []string `json:"successor_replicas,omitempty"`
 	// Epoch is the repository's. After a recovery it exceeds that of Lease until the next grant.
 	Epoch uint64 `json:"epoch,omitempty"`
 }

@@ -68,6 +68,7 @@ type Daemon struct {
 
 	reloadMutex sync.Mutex
 	reloadHook  func() error
+	replicaList replicaList
 }
 
 // New loads the credentials, and creates and locks the data directory. Logs go

@@ -48,6 +48,8 @@ type Update struct {
 	Notices *ledger.Notices
 	// ReplicaCount is the number of the repository's replicas, or 0 if the replica has not stated it.
 	ReplicaCount int
+	// SuccessorReplicas names those that have replaced another.
+	SuccessorReplicas []string
 	// ClockOffset is the repository's time minus the local time, to a few seconds.
 	ClockOffset time.Duration
 
@@ -258,6 +260,7 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 		return nil, err
 	}
 	update.ReplicaCount, _ = strconv.Atoi(response.Header.Get(HeaderReplicaCount))
+	update.SuccessorReplicas = response.Header.Values(HeaderSuccessorReplica)
 	if err := c.readRevocations(ctx, attempt, response.Header.Get(HeaderRevocationCursor), update.ReplicaCount); err != nil {
 		return nil, err
 	}

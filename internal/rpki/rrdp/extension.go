@@ -26,6 +26,8 @@ const (
 	HeaderHistoryHash = "Pathseal-History-Hash"
 	// HeaderReplicaCount holds the number of the repository's replicas.
 	HeaderReplicaCount = "Pathseal-Replica-Count"
+	// HeaderSuccessorReplica occurs once for each replica that has replaced another, and holds its name.
+	HeaderSuccessorReplica = "Pathseal-Successor-Replica"
 	// HeaderRevocationCursor holds the end of the replica's revocation log, which has every revocation of the attested position.
 	HeaderRevocationCursor = "Pathseal-Revocation-Cursor"
 	// HeaderReadAge, if present, says how long before the response a quorum confirmed the read. See ParameterRecent.
