@@ -50,7 +50,8 @@ func (r *batchRenewer) renewBatches(ctx context.Context) error {
 		return isRevoked[chain]
 	}
 	all := buildLog(stored).Set
-	valid := buildLog(slices.DeleteFunc(stored, func(batch storedBatch) bool { return slices.ContainsFunc(batch.Signatures, hasRevokedSigner) }))
+	isInvalid := func(batch storedBatch) bool { return slices.ContainsFunc(batch.Signatures, hasRevokedSigner) }
+	valid := buildLog(slices.DeleteFunc(stored, isInvalid))
 	var keys []model.KeyID
 	for _, record := range valid.ListUncovered(all) {
 		if isRequired(record) {
