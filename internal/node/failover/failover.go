@@ -85,6 +85,7 @@ type Attempt struct {
 // transfer is the progress of an Attempt, in blocks of progressBytes.
 type transfer struct {
 	blockCount atomic.Int64
+	isUpload   atomic.Bool
 	// comparedCount is blockCount at the last call of cancelSlowerTransfers.
 	comparedCount int64
 	cancel        context.CancelFunc
@@ -98,6 +99,7 @@ func (a Attempt) TrackProgress(body io.Reader) io.Reader {
 // TrackUpload returns a context whose request postpones hedging and the timeout while the replica keeps receiving its body.
 func (a Attempt) TrackUpload(ctx context.Context) context.Context {
 	return httpapi.WithUploadObserver(ctx, func() {
+		a.transfer.isUpload.Store(true)
 		a.transfer.blockCount.Add(1)
 		notify.Send(a.progress)
 	})
@@ -136,6 +138,18 @@ func cancelSlowerTransfers(transfers []*transfer) {
 	}
 }
 
+// maxCompetingUploadCount is low because the slow link of an upload is mostly the sender's own, which each competitor shares.
+const maxCompetingUploadCount = 2
+
+func countUploads(transfers []*transfer) (count int) {
+	for _, current := range transfers {
+		if current.isUpload.Load() {
+			count++
+		}
+	}
+	return count
+}
+
 type finalError struct{ error }
 
 // MarkFinal makes Call return err without trying further replicas.
@@ -152,7 +166,7 @@ type outcome[Result any] struct {
 
 // Call returns the first successful result of send. It adds an attempt on the next replica
 // whenever one fails, or none has made progress for expectedDelay plus the hedge delay.
-// A response that keeps arriving competes with one further replica after each timeout.
+// A response that keeps arriving competes with one further replica after each timeout, and an upload with one in all.
 // Attempts run concurrently; all have returned when Call returns.
 func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Duration,
 	send func(context.Context, Attempt) (Result, error),
@@ -227,7 +241,9 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 		case <-slowTransferTimeout:
 			slowTransferTimeout = nil
 			cancelSlowerTransfers(started)
-			startAttempt()
+			if countUploads(started) < maxCompetingUploadCount {
+				startAttempt()
+			}
 		case <-time.After(expectedDelay + delay):
 			if !startAttempt() {
 				return result, errors.Join(append(failures, fmt.Errorf("no repository replica answered within %s", expectedDelay+delay))...)

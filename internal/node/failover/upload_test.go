@@ -39,7 +39,13 @@ func (l pipeListener) dialPipe(context.Context, string, string) (net.Conn, error
 	return client, nil
 }
 
-func TestUploadThatMakesProgressIsNeitherHedgedNorTimedOut(t *testing.T) {
+func TestUploadThatMakesProgressCompetesOnceAndDoesNotTimeOut(t *testing.T) {
+	checkUpload(t, 20, 1)
+	checkUpload(t, 200, 2)
+}
+
+// checkUpload sends blockCount blocks to replicas that read one a second.
+func checkUpload(t *testing.T, blockCount int, expectedRequestCount int64) {
 	synctest.Test(t, func(t *testing.T) {
 		credentials := identitytest.NewFederation(t).IssueCredentials(1, identity.RoleCA, "ca")
 		var requestCount atomic.Int64
@@ -57,11 +63,12 @@ func TestUploadThatMakesProgressIsNeitherHedgedNorTimedOut(t *testing.T) {
 		client := httpapi.NewClient(credentials, identity.AcceptAny)
 		client.GetTransport().DialContext = listener.dialPipe
 		defer client.Close()
-		group := newOrderedGroup([]string{"first", "second"}, 10*time.Minute)
+		group := newOrderedGroup([]string{"first", "second", "third"}, 10*time.Minute)
 		_, err := Call(t.Context(), group, 0, func(ctx context.Context, attempt Attempt) (struct{}, error) {
-			return struct{}{}, client.Post(attempt.TrackUpload(ctx), attempt.BaseURL, bytes.NewReader(make([]byte, 20*progressBytes)), nil)
+			return struct{}{}, client.Post(attempt.TrackUpload(ctx), attempt.BaseURL, bytes.NewReader(make([]byte, blockCount*progressBytes)), nil)
 		})
 		require.NoError(t, err)
-		require.EqualValues(t, 1, requestCount.Load())
+		require.Equal(t, expectedRequestCount, requestCount.Load())
+		time.Sleep(time.Minute) // The handler of the cancelled request ends.
 	})
 }
