@@ -5,5 +5,7 @@ A model tester found it. At 1 Mbit/s, a commit of 400,000 ROA payloads went to a
 **Cause.** An upload reported no progress to the failover, whose hedge delay assumed 1 MB/s.
 
 **Fix.** The [receiver's progress reports](slow-link-never-delivers-snapshot.md) postpone the hedge and the timeout, as the bytes of a response do. That entry has the tests and the cost.
+Every 30 s the upload still competes with a further replica, in case the slow link is the replica's. A competitor that is not twice as fast ends after 2 s.
+With a competitor at all times, the reload had not finished after 171 s, and with one for 30 s it took 171 s. It needs about 21 MB, not the 13 MB that the script estimates.
 
 **Not covered.** The commit is still one upload, and an emergency's commit waits for its end.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -98,11 +99,13 @@ func (a Attempt) TrackProgress(body io.Reader) io.Reader {
 
 // TrackUpload returns a context whose request postpones hedging and the timeout while the replica keeps receiving its body.
 func (a Attempt) TrackUpload(ctx context.Context) context.Context {
-	return httpapi.WithUploadObserver(ctx, func() {
-		a.transfer.isUpload.Store(true)
-		a.transfer.blockCount.Add(1)
-		notify.Send(a.progress)
-	})
+	return httpapi.WithUploadObserver(ctx, a.observeUpload)
+}
+
+func (a Attempt) observeUpload() {
+	a.transfer.isUpload.Store(true)
+	a.transfer.blockCount.Add(1)
+	notify.Send(a.progress)
 }
 
 type progressReader struct {
@@ -138,16 +141,20 @@ func cancelSlowerTransfers(transfers []*transfer) {
 	}
 }
 
-// maxCompetingUploadCount is low because the slow link of an upload is mostly the sender's own, which each competitor shares.
-const maxCompetingUploadCount = 2
+// uploadTrialDuration is short because the slow link of an upload is mostly the sender's own, which a competitor shares.
+const uploadTrialDuration = 2 * time.Second
 
-func countUploads(transfers []*transfer) (count int) {
-	for _, current := range transfers {
-		if current.isUpload.Load() {
-			count++
-		}
+// cancelSlowerUpload ends the trial of the last of transfers, and cancels it unless it has been twice as fast as the others.
+// The trial must have begun with cancelSlowerTransfers.
+func cancelSlowerUpload(transfers []*transfer) {
+	competitor, others := transfers[len(transfers)-1], transfers[:len(transfers)-1]
+	var othersCount int64
+	for _, other := range others {
+		othersCount += max(other.blockCount.Load()-other.comparedCount, 0)
 	}
-	return count
+	if othersCount > 0 && competitor.blockCount.Load() <= 2*othersCount {
+		competitor.cancel()
+	}
 }
 
 type finalError struct{ error }
@@ -166,7 +173,7 @@ type outcome[Result any] struct {
 
 // Call returns the first successful result of send. It adds an attempt on the next replica
 // whenever one fails, or none has made progress for expectedDelay plus the hedge delay.
-// A response that keeps arriving competes with one further replica after each timeout, and an upload with one in all.
+// A response that keeps arriving competes with one further replica after each timeout, and an upload does so briefly.
 // Attempts run concurrently; all have returned when Call returns.
 func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Duration,
 	send func(context.Context, Attempt) (Result, error),
@@ -184,7 +191,7 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 	progress := make(chan struct{}, 1)
 	firstIndex := int(group.preferredIndex.Load())
 	var started []*transfer
-	var slowTransferTimeout <-chan time.Time
+	var slowTransferTimeout, uploadTrialEnd <-chan time.Time
 	startAttempt := func() bool {
 		if len(started) == replicaCount {
 			return false
@@ -241,9 +248,12 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 		case <-slowTransferTimeout:
 			slowTransferTimeout = nil
 			cancelSlowerTransfers(started)
-			if countUploads(started) < maxCompetingUploadCount {
-				startAttempt()
+			isUpload := slices.ContainsFunc(started, func(current *transfer) bool { return current.isUpload.Load() })
+			if startAttempt() && isUpload {
+				uploadTrialEnd = time.After(uploadTrialDuration)
 			}
+		case <-uploadTrialEnd:
+			cancelSlowerUpload(started)
 		case <-time.After(expectedDelay + delay):
 			if !startAttempt() {
 				return result, errors.Join(append(failures, fmt.Errorf("no repository replica answered within %s", expectedDelay+delay))...)

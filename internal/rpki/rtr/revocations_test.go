@@ -118,7 +118,7 @@ func TestRevocationsHaveTheRepositorysTimeOnlyIfTheRouterAsks(t *testing.T) {
 	records := createRecords(1)
 	for flags, timeLength := range []int{0, 8} {
 		var subscription, output encoder
-		subscription.addSubscription(revocation.Cursor{})
+		subscription.addSubscription(revocation.Cursor{}, 0)
 		subscription.buffer[3] = byte(flags)
 		session.handleSubscription(subscription.buffer)
 		output.addRevocations(records, revocation.Cursor{}, session.getRepositoryTime())
