@@ -188,9 +188,8 @@ func TestBlackholeRouteDiscardsTrafficAndStaysInTheNetwork(t *testing.T) {
 		formatPeer("customer", "198.19.1.2", 64501, `role = "customer"`, "accept_blackhole = true", "import_allow = ['"+remotePrefix+"']"))
 	customer := customerHost.dialRouter("198.19.1.1", 64501)
 	provider := providerHost.dialRouter("198.19.2.1", 64502)
-	customer.announceRoute(remoteAddress+"/32", "198.19.1.2", bgp.Attributes{
-		Transitive: bgp.ReplaceCommunityValues(nil, 4, []byte{0xff, 0xff, 2, 0x9a}),
-	})
+	blackhole, _ := bgp.ReplaceCommunityValues(nil, 4, []byte{0xff, 0xff, 2, 0x9a})
+	customer.announceRoute(remoteAddress+"/32", "198.19.1.2", bgp.Attributes{Transitive: blackhole})
 	customer.announceRoute(remotePrefix, "198.19.1.2", bgp.Attributes{})
 	provider.waitForRoute(remotePrefix, "64501")
 	router.waitForGateway("198.18.9.2", "198.19.1.2")

@@ -57,7 +57,7 @@ func (g *routeGroup) addCommunity(fields ...uint32) {
 		value = binary.BigEndian.AppendUint32(value, field)
 	}
 	transitive := g.attributes.Transitive
-	g.attributes.Transitive = bgp.ReplaceCommunityValues(transitive, 4*len(fields),
+	g.attributes.Transitive, _ = bgp.ReplaceCommunityValues(transitive, 4*len(fields),
 		append(value, bgp.GetCommunityValues(transitive, len(value))...))
 }
 

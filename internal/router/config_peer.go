@@ -90,7 +90,7 @@ type PeerConfig struct {
 	// Relay lets the router and the peer reach their caches through each other. Default: `true`.
 	Relay *bool `toml:"relay,omitempty" reload:"session"`
 	// MaxPrefixes closes the session above this count, also when a reload lowers it. The peer is then refused for 60 times `connect_retry`,
-	// or until a reload or `peer enable`. Routes with a CLUSTER_LIST loop do not count.
+	// or until a reload or `peer enable`. Routes with a loop do not count.
 	MaxPrefixes uint32 `toml:"max_prefixes,omitempty"`
 	// Families lists the address families to offer. Default: `["ipv4", "ipv6"]`.
 	Families []string `toml:"families,omitempty" reload:"session"`
