@@ -310,3 +310,49 @@ func TestHostingProcessesRepairEachOthersCopyOfAMembersKeys(t *testing.T) {
 		})
 	})
 }
+
+func TestKeysThatAFailedCommandHasStagedDoNotBlockALaterOne(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
+	const asn = 64600
+	l, outdated := startHostedLab(t), t.TempDir()
+	staged := l.ResolvePath("federation/staging/as64600")
+	hostMember := l.buildFederationCommand("host", "--asn=64600", "--prefix=192.0.2.0/24")
+	labtest.RunJSON(t, nil, hostMember...)
+	labtest.RunJSON(t, nil, "tls", "issue", l.getAuthorityDirectory(l.active, asn), "operator", "anna", "-o", l.GetOperatorDirectory(asn))
+	require.NoError(t, os.CopyFS(outdated, os.DirFS(l.getAuthorityDirectory(l.active, asn))))
+	revokeMember := []string{"federation", "revoke", l.ResolvePath("federation"), "--asn=64600"}
+	for _, change := range [][]string{l.buildOperatorCommand(asn, l.listServers(), "ca", "rollover", "--wait"), revokeMember} {
+		require.NoError(t, os.CopyFS(staged, os.DirFS(outdated)))
+		labtest.RunJSON(t, nil, change...)
+		labtest.RunJSON(t, nil, hostMember...)
+	}
+	require.NoError(t, os.CopyFS(staged, os.DirFS(outdated)))
+	labtest.RunJSON(t, nil, revokeMember...)
+	l.waitForState(l.active, asn, api.HostedRevoked)
+	labtest.RunJSON(t, nil, l.buildFederationCommand("release", "--asn=64600")...)
+	require.NoDirExists(t, staged)
+}
+
+func TestHostingProcessThatCannotCreateDataDirectoriesCarriesOutAnEmergency(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
+	l := startHostedLab(t)
+	directory := l.ResolvePath(l.FindNode("ca:64502-standby").DataDirectory)
+	require.NoError(t, os.Symlink("missing", filepath.Dir(directory)))
+	labtest.RunJSON(t, nil, l.buildOperatorCommand(0, l.standby.APIAddress, "ca", "takeover")...)
+	l.waitForState(l.standby, 64502, api.LeaseActive)
+	// The command fails, because the CA cannot store its request.
+	labtest.RunCommand(t, l.buildOperatorCommand(64502, l.standby.APIAddress, "rollover", "start", "r4", "--emergency")...)
+	testutil.WaitUntil(t, labTimeout, "the emergency is done", func() bool {
+		var statuses []api.RolloverStatus
+		_ = l.Get(t.Context(), l.FindNode("ca:64502-standby"), api.PathRollovers, &statuses)
+		return slices.ContainsFunc(statuses, func(status api.RolloverStatus) bool {
+			return status.Last != nil && status.Last.Emergency && status.Last.Phase == api.PhaseDone
+		})
+	})
+	require.NoError(t, os.Remove(filepath.Dir(directory)))
+	testutil.WaitForSuccess(t, labTimeout, func() error { _, err := os.Stat(filepath.Join(directory, "routers.json")); return err })
+}

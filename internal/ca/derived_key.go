@@ -7,6 +7,7 @@ import (
 	"crypto/rsa"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -14,6 +15,9 @@ import (
 	"pathseal.example/pathseal/internal/node/keystore"
 	"pathseal.example/pathseal/internal/rpki"
 )
+
+// ErrKeyNotDerived means that no secret of the TLS authority yields the expected key.
+var ErrKeyNotDerived = errors.New("the CA key was not derived")
 
 // DeriveKey returns the CA key with the given key label, from a secret of the TLS authority beside
 // keyFile. A standby CA and a restored backup therefore have every later key, and none is ever
@@ -50,8 +54,8 @@ func DeriveKey(keyFile, label string, expected *rsa.PublicKey) (crypto.Signer, e
 			return key, nil
 		}
 	}
-	return nil, cmp.Or(storeErr, fmt.Errorf("the CA key was not derived from %s: copy that file from the CA that replaced the key",
-		filepath.Join(directory, identity.AuthorityFileName)))
+	return nil, cmp.Or(storeErr, fmt.Errorf("%w from %s: copy that file from the CA that replaced the key",
+		ErrKeyNotDerived, filepath.Join(directory, identity.AuthorityFileName)))
 }
 
 func deriveKeyName(secret []byte, label string) string {

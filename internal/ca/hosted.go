@@ -66,9 +66,11 @@ func (h *Hosting) RunMember(ctx context.Context, role Role, credentials *identit
 		ConfigPath: filepath.Join(h.Settings.GetAuthorityDirectory(asn), HostedSettingsFileName),
 	}
 	i.loadConfig = func() (*Config, error) { return h.Settings.loadMemberConfig(asn, i.ConfigPath) }
+	var directoryWriter durable.TimeoutWriter
 	i.openDaemon = func(n *Node) (*daemon.Daemon, error) {
 		directory := n.Settings.DataDirectory.String()
-		_ = durable.CreateDirectory(directory, 0o700) // The CA runs on a read-only disk too, and each failed write raises an alarm.
+		// The CA must run on a failed disk too. Each save of a StateFile repeats this, and raises an alarm.
+		_ = directoryWriter.RunWrite(directory, func() error { return durable.CreateDirectory(directory, 0o700) })
 		return h.Daemon.NewTenant(credentials, directory, func(ctx context.Context, _ *daemon.Daemon) { serve(ctx, n) }), nil
 	}
 	return i.run(ctx)

@@ -30,12 +30,14 @@ func (n *Node) watchKeyStore(ctx context.Context) error {
 
 func (n *Node) probeKeys() error {
 	key := n.GetIssuer().Key
-	if err := keystore.ProbeKey(key); err != nil || keystore.GetStoreURI(key) == "" {
+	if err := keystore.ProbeKey(key); err != nil {
 		return err
 	}
 	authority, err := identity.LoadAuthority(filepath.Dir(n.Settings.KeyFile.String()))
-	if err != nil {
-		return err
+	if err == nil {
+		return authority.ProbeKey()
+	} else if keystore.GetStoreURI(key) == "" { // No store is known to be in use.
+		return nil
 	}
-	return authority.ProbeKey()
+	return err
 }

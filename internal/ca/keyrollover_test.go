@@ -3,15 +3,20 @@ package ca_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/authority/logclient"
+	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/repo"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // startCARollover returns the new key of network asn.
@@ -66,6 +71,34 @@ func TestRestoredCARenewsDuringItsNextRollover(t *testing.T) {
 		_, err := f.anchor.RenewMember(f.createMemberRequest(), testASN)
 		return err == nil
 	})
+}
+
+func TestMemberSignsNoCommitWithAKeyWhoseEndItHasRequested(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	require.NoError(t, f.federation.GetAuthority(testASN).Save(filepath.Dir(f.memberSettings.KeyFile.String())))
+	waitForPhases := func(phases ...string) (status api.CARollover) {
+		f.waitUntil("the rollover is in phase "+phases[0], func() bool {
+			status = queryMember[api.CARollover](f, api.PathCARollover)
+			return slices.Contains(phases, status.Phase)
+		})
+		return status
+	}
+	require.NoError(t, f.postRequest(api.PathCARollover, api.CARolloverRequest{StagingSeconds: new(3.0)}, nil))
+	waitForPhases(api.CAPhaseStage, api.CAPhaseSwitch, api.CAPhaseRevoke, api.CAPhaseDone)
+	f.anchorProcess.stopDaemon() // The old key stays published.
+	status := waitForPhases(api.CAPhaseRevoke, api.CAPhaseDone)
+	require.NoError(t, f.postRequest(api.PathFreeze, api.Freeze{Frozen: true}, nil))
+
+	var signers []model.SKI
+	credentials := f.federation.IssueCredentials(testASN, identity.RoleCA, "reader")
+	repository := publication.NewClient(credentials, f.memberSettings.Repository, testCycle)
+	defer repository.Close()
+	log := testutil.Must(logclient.Open(logclient.Options[memberlog.State]{
+		ID: authority.ID{ASN: testASN, Enrolment: status.OldSKI}, Fold: memberlog.Fold{}, Repository: repository,
+		IsTrustedKey: func(ski model.SKI) bool { signers = append(signers, ski); return true },
+	}))
+	require.True(t, testutil.Must(log.Synchronize(t.Context())).State.IsFrozen())
+	require.Contains(t, signers, status.NewSKI)
 }
 
 func (f *fixture) waitForAnchorPhase(expected string) {

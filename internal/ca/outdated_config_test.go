@@ -1,12 +1,14 @@
 package ca_test
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
 )
 
 func TestKeyQueryIncludesTheNamedKeyOfARemovedRouter(t *testing.T) {
@@ -41,4 +43,18 @@ func TestSuccessorKeepsAFreezeThatFollowsItsUnloadedEdit(t *testing.T) {
 	f.member.startDaemon()
 	f.waitUntilIdle()
 	require.True(t, queryMember[api.Freeze](f, api.PathFreeze).Frozen)
+}
+
+func TestCAWithoutTheMembersStateDoesNotDenyAFreeze(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	require.NoError(t, f.postRequest(api.PathFreeze, api.Freeze{Frozen: true}, nil))
+	f.replica.stopDaemon()
+	f.member.replaceDisk("")
+	f.member.startDaemon()
+	var err error
+	f.waitUntil("the CA answers", func() bool {
+		err = f.operator.Get(t.Context(), f.member.formatURL(api.PathFreeze), nil)
+		return err == nil || httpapi.GetStatus(err) != 0
+	})
+	require.Equal(t, http.StatusServiceUnavailable, httpapi.GetStatus(err))
 }

@@ -12,13 +12,9 @@ import (
 	"pathseal.example/pathseal/internal/rpki"
 )
 
-// GetLogSigner returns the key that signs the commits of this CA's log.
-func (n *Node) GetLogSigner() crypto.Signer {
-	if issuer, err := n.GetCertifiedIssuer(); err == nil {
-		return issuer.Key
-	}
-	return n.GetIssuer().Key // keyRing has raised an alarm.
-}
+// GetLogSigner returns the key that signs the commits of a member's log. It is the issuing key, which a rollover replaces before it asks
+// the trust anchor to end the old one. That ends in the ledger at once, and may stay published for long.
+func (n *Node) GetLogSigner() crypto.Signer { return n.GetIssuer().Key }
 
 // IsOwnKey reports whether ski names the key in key_file, or a certified key that this host can derive.
 func (n *Node) IsOwnKey(ski model.SKI) bool {

@@ -22,6 +22,7 @@ import (
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/keystore"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -91,6 +92,7 @@ func (r Roles) Run(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
+	keystore.FixTimeouts() // An emergency must not wait for a key store.
 	// Signals keep their meaning between two nodes.
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGTERM, syscall.SIGINT)
 	defer stop()

@@ -266,6 +266,7 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 		member.OriginsEnd = newDecision(entry)
 		e.recordEndedManifest(entry)
 	case KindMemberCertified:
+		e.membershipPosition = entry.Position
 		if entry.EnrolmentSKI != member.EnrolmentSKI {
 			member.CAKeys = removeSKI(member.CAKeys, entry.SKI)
 			e.endEnrolment(member, entry)
@@ -282,6 +283,7 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 		member.CAKeys = removeSKI(member.CAKeys, entry.SKI)
 		member.EndedCAKeys = addSKIs(member.EndedCAKeys, entry.SKI)
 	case KindMemberRevoked:
+		e.membershipPosition = entry.Position
 		e.backdateMemberRevocation(member, entry)
 		if entry.Actor == WriterRepository && entry.EnrolmentSKI == member.EnrolmentSKI {
 			entry.SuspectedAt = member.Certification.At // A publication does not say when the revocation was requested.

@@ -40,3 +40,14 @@ func (s *State) FindCAKeyCertification(member uint32, ski model.SKI) Decision {
 	}
 	return Decision{}
 }
+
+// GetMembershipPosition changes whenever the result of a Member.IsRevoked may have.
+func (s *State) GetMembershipPosition() uint64 { return s.membershipPosition }
+
+// GetMemberRevocationTime returns the latest revocation of member asn, or zero unless that is revoked.
+func (s *State) GetMemberRevocationTime(asn uint32) time.Time {
+	if member := s.GetMember(asn); member.IsRevoked() {
+		return member.Revocations[len(member.Revocations)-1].At
+	}
+	return time.Time{}
+}

@@ -27,6 +27,8 @@ type State struct {
 
 	// exemptionPosition is that of the last KindGatesExempted.
 	exemptionPosition uint64
+	// membershipPosition is that of the last KindMemberCertified or KindMemberRevoked.
+	membershipPosition uint64
 
 	orders []Order
 	// endedManifests is immutable.

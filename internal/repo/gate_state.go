@@ -22,7 +22,8 @@ type foreignPeersCommand struct{ ReporterIDs []uint64 }
 
 // updateGateInputs passes to the leader's gates what has changed in the state.
 func (r *replica) updateGateInputs(previous, next *state, isLeaderNew bool) {
-	if isLeaderNew || next.RosterVersion != previous.RosterVersion {
+	if isLeaderNew || next.RosterVersion != previous.RosterVersion ||
+		next.Ledger.GetMembershipPosition() != previous.Ledger.GetMembershipPosition() {
 		r.reports.SetRouterList(next.listRouters())
 	}
 	if isLeaderNew || next.FormatVersion != previous.FormatVersion {

@@ -35,6 +35,7 @@ func Run(ctx context.Context, configPath string) error {
 
 func (r *replica) serveRequests(ctx context.Context, configPath string, settings *Config) error {
 	process := r.process
+	process.Mux.CheckCaller = r.checkMemberRevocation
 	r.registerRoutes(process.Mux)
 	r.registerMetrics()
 	process.SendRenewal = func(ctx context.Context, request identity.RenewalRequest) (api.RenewalAnswer, error) {

@@ -34,7 +34,7 @@ type state struct {
 
 	// Publishers is keyed by ASN; the trust anchor has ASN 0.
 	Publishers map[uint32]*publisher
-	// RosterVersion changes whenever the result of listRouters may have. Gob stores this name, and Roster below.
+	// RosterVersion changes whenever the publishers' part of listRouters may have. Gob stores this name, and Roster below.
 	RosterVersion uint64
 	// ArchiveVersion increases with each change of a log or of a CA key rollover. No command depends on it.
 	ArchiveVersion uint64
@@ -254,10 +254,10 @@ func (s *state) checkReplacement(replacement api.ReplicaReplacement) error {
 	return nil
 }
 
-// listRouters returns the router lists of all networks that the trust anchor has not revoked.
+// listRouters returns the router lists of all networks that neither the trust anchor nor the ledger has revoked.
 func (s *state) listRouters() (routers []api.EnrolledRouter) {
 	for _, asn := range slices.Sorted(maps.Keys(s.Publishers)) {
-		if member := s.Publishers[asn]; member.Membership != membershipRevoked {
+		if member := s.Publishers[asn]; member.Membership != membershipRevoked && !s.Ledger.GetMember(asn).IsRevoked() {
 			routers = append(routers, member.Roster.Routers...)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
-	"net/url"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -177,14 +176,9 @@ func (a *anchorDaemon) writeLocator(succession api.Succession) error {
 	if _, err := a.keys.deriveIssuer(next); err != nil {
 		return err
 	}
-	uris := slices.Clone(tal.URIs)
-	for index, text := range uris {
-		uri, err := url.Parse(text)
-		if err != nil {
-			return config.NewFileError(path, err)
-		}
-		uri.Path = api.PathSuccessorAnchors + rpki.FormatFileName(next.SKI, rpki.CertificateExtension)
-		uris[index] = uri.String()
+	locator, err := ca.BuildSuccessorLocator(tal, next)
+	if err != nil {
+		return config.NewFileError(path, err)
 	}
-	return durable.WriteFile(path, rpki.NewTAL(next, uris...).Marshal(), 0o644)
+	return durable.WriteFile(path, locator, 0o644)
 }

@@ -55,7 +55,10 @@ func (l *requestLimiter) removeIdleLimiters() {
 	}
 }
 
-func (l *requestLimiter) serveRequest(writer http.ResponseWriter, request *http.Request, caller identity.Identity, handler http.Handler) {
+// serveRequest passes request to handler, or has mux log and refuse it.
+func (l *requestLimiter) serveRequest(
+	mux *httpapi.Mux, writer http.ResponseWriter, request *http.Request, caller identity.Identity, handler http.Handler,
+) {
 	if caller.Role != "" && caller.IsFederation() {
 		handler.ServeHTTP(writer, request)
 		return
@@ -72,7 +75,7 @@ func (l *requestLimiter) serveRequest(writer http.ResponseWriter, request *http.
 	waitContext, cancelWait := context.WithTimeout(request.Context(), maxRequestDelay)
 	defer cancelWait()
 	if limiter.WaitN(waitContext, 1+countTokens(bodyBytes)) != nil {
-		httpapi.WriteError(writer, httpapi.Errorf(http.StatusTooManyRequests,
+		mux.RefuseRequest(writer, request, httpapi.Errorf(http.StatusTooManyRequests,
 			"the requests of this role or address exceed %d a second, and this one would wait over %s", tokensPerSecond, maxRequestDelay))
 		return
 	}

@@ -1,14 +1,17 @@
 package hosting
 
 import (
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
@@ -17,7 +20,7 @@ func measureRequest(limiter *requestLimiter, caller identity.Identity, address s
 	request, response := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
 	request.RemoteAddr, request.ContentLength = address, bodyBytes
 	startedAt := time.Now()
-	limiter.serveRequest(response, request, caller, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	limiter.serveRequest(httpapi.NewMux(nil), response, request, caller, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	return response.Code, time.Since(startedAt)
 }
 
@@ -67,7 +70,7 @@ func TestLargeResponsesHaveNoEffectAfterMaxRequestDelay(t *testing.T) {
 		var limiter requestLimiter
 		caller, body := identity.Identity{ASN: 64500, Role: identity.RoleOperator}, make([]byte, 400*bytesPerToken)
 		for index := range 100 {
-			go limiter.serveRequest(&httptest.ResponseRecorder{}, httptest.NewRequest(http.MethodGet, "/", nil), caller,
+			go limiter.serveRequest(httpapi.NewMux(nil), &httptest.ResponseRecorder{}, httptest.NewRequest(http.MethodGet, "/", nil), caller,
 				http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 					time.Sleep(time.Duration(1+index) * time.Millisecond)
 					_, _ = writer.Write(body)
@@ -77,5 +80,18 @@ func TestLargeResponsesHaveNoEffectAfterMaxRequestDelay(t *testing.T) {
 		status, delay := measureRequest(&limiter, caller, "192.0.2.2:1000", 100)
 		require.Equal(t, http.StatusOK, status)
 		require.InDelta(t, maxRequestDelay, delay, float64(time.Second))
+	})
+}
+
+func TestWriteAboveTheLimitIsLogged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour)
+		var limiter requestLimiter
+		var lines strings.Builder
+		mux, request := httpapi.NewMux(nil), httptest.NewRequest(http.MethodPost, "/v1/roas", nil)
+		mux.WriteLogger, request.ContentLength = slog.New(slog.NewTextHandler(&lines, nil)), burstTokenCount*bytesPerToken
+		startFlood(&limiter, identity.Identity{}, request.RemoteAddr)
+		limiter.serveRequest(mux, httptest.NewRecorder(), request, identity.Identity{}, nil)
+		require.Contains(t, lines.String(), "status=429")
 	})
 }

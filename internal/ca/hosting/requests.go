@@ -46,7 +46,7 @@ func (h *host) wrapAPI(ownConfig *tls.Config, ownHandler http.Handler) (*tls.Con
 		if caller.Role != "" && h.Daemon.Credentials.CheckRevocation(*request.TLS) != nil {
 			caller = identity.Identity{} // A connection from before the revocation must not use the limit of its role.
 		}
-		h.limiter.serveRequest(writer, request, caller, handler)
+		h.limiter.serveRequest(h.Daemon.Mux, writer, request, caller, handler)
 	})
 }
 

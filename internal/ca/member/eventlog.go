@@ -38,7 +38,7 @@ type eventLog struct {
 
 func openEventLog(path string) *eventLog {
 	log := &eventLog{path: path}
-	_ = log.openFile() // Each appendEvents repeats it, and returns its error.
+	_ = log.writer.RunWrite(path, log.openFile) // Each appendEvents repeats it, and returns its error.
 	return log
 }
 

@@ -41,9 +41,9 @@ func (m *member) registerHandlers() {
 		return readLocked(m, m.listStatuses), nil
 	}))
 	httpapi.HandleQuery(mux, "GET "+api.PathKeys, httpapi.AllowRead, requireLease(m, m.handleKeyQuery))
-	httpapi.HandleQuery(mux, "GET "+api.PathFreeze, httpapi.AllowRead, func(*http.Request) (api.Freeze, error) {
+	httpapi.HandleQuery(mux, "GET "+api.PathFreeze, httpapi.AllowRead, requireLease(m, func(*http.Request) (api.Freeze, error) {
 		return api.Freeze{Frozen: readLocked(m, m.isFrozen)}, nil
-	})
+	}))
 	httpapi.HandleQuery(mux, "GET "+api.PathHistory, httpapi.AllowRead, func(*http.Request) ([]api.KeyEvent, error) {
 		return m.events.readEvents()
 	})

@@ -150,6 +150,15 @@ func (m *joinServer) handleJoin(request *http.Request) (response api.JoinRespons
 	if response, err = m.loadJoinSettings(token.Role); err != nil {
 		return response, err
 	}
+	if response.TAL != nil { // The directory has the locator of the member's admission.
+		trust, err := m.Repository.ReadTrust(request.Context())
+		if err != nil {
+			return api.JoinResponse{}, unavailable
+		}
+		if response.TAL, err = ca.UpdateLocator(response.TAL, trust); err != nil {
+			return api.JoinResponse{}, httpapi.Errorf(http.StatusServiceUnavailable, "this CA's %s: %w", ca.TALFileName, err)
+		}
+	}
 	// A router is known by its name, so an earlier host with that name could otherwise dial, and get the next signing key.
 	if token, err = m.useToken(request, input, key); err == nil && token.Use.RevokesEarlier {
 		httpapi.DescribeWrite(request, "revokes_earlier", true)

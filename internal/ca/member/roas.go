@@ -14,9 +14,6 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-// maxHostedROACount bounds the memory that one member's commands can take in a process that it shares.
-const maxHostedROACount = 65536
-
 func (m *member) registerROAHandlers() {
 	httpapi.HandleQuery(m.Daemon.Mux, "GET "+api.PathROAs, httpapi.AllowRead, requireLease(m, func(*http.Request) ([]api.ROA, error) {
 		state, _ := m.log.getState()
@@ -80,8 +77,9 @@ func (m *member) buildPayloads(selectors []api.ROASelector) (memberlog.ROAs, err
 }
 
 func (m *member) checkROAQuota(payloads memberlog.ROAs) error {
-	if m.IsHosted() && len(payloads) > maxHostedROACount {
-		return httpapi.Errorf(http.StatusBadRequest, "%d ROA payloads exceed a hosted member's limit of %d", len(payloads), maxHostedROACount)
+	if m.IsHosted() && len(payloads) > api.MaxHostedROACount {
+		return httpapi.Errorf(http.StatusBadRequest, "%d ROA payloads exceed a hosted member's limit of %d",
+			len(payloads), api.MaxHostedROACount)
 	}
 	if err := publisher.CheckPayloads(payloads); err != nil {
 		return httpapi.Errorf(http.StatusBadRequest, "%w", err)

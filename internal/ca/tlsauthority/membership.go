@@ -31,7 +31,11 @@ type Membership struct {
 
 // Run renews the membership through replicas, with process's roots, until ctx ends.
 func (m Membership) Run(ctx context.Context, process *daemon.Daemon, replicas []string) error {
-	renewal.Run(ctx, m, renewal.SendToServers(process.Credentials, replicas), func(err error) {
+	checkInterval := renewal.CheckInterval
+	if process.Credentials.IsDependent() { // A hosted CA restarts with new files.
+		checkInterval = time.Hour
+	}
+	renewal.Run(ctx, m, checkInterval, renewal.SendToServers(process.Credentials, replicas), func(err error) {
 		renewal.LogResult(process.Logger, "membership", m, err)
 	})
 	return nil

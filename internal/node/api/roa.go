@@ -29,3 +29,9 @@ type ROAChange struct {
 	Add    []ROASelector `json:"add,omitempty"`
 	Remove []ROASelector `json:"remove,omitempty"`
 }
+
+// MaxHostedROACount bounds the memory that one member's commands can take in a process that it shares.
+const MaxHostedROACount = 65536
+
+// GetMaxArrayLength lets one request to a hosted CA change all of its payloads.
+func (ROAChange) GetMaxArrayLength() int { return MaxHostedROACount }

@@ -66,6 +66,9 @@ type Daemon struct {
 	// serveTenant is set by NewTenant.
 	serveTenant func(context.Context, *Daemon)
 
+	// reloadResultWritten closes once the last result of reloadOnSignal, which owns it, is stored.
+	reloadResultWritten chan struct{}
+
 	reloadMutex sync.Mutex
 	reloadHook  func() error
 	replicaList replicaList
@@ -212,6 +215,7 @@ func (d *Daemon) Run(ctx context.Context, tasks ...func(context.Context) error) 
 
 	stopTrustWriter := d.startTrustWriter()
 	defer stopTrustWriter()
+	defer d.waitForReloadResult()
 	group, ctx := errgroup.WithContext(ctx)
 	if err := d.startServers(ctx, group); err != nil {
 		stop()

@@ -29,6 +29,8 @@ const (
 
 type reloadResult struct {
 	Error string `json:"error,omitempty"`
+	// StartedAt precedes the read of the configuration file. It is zero in the result of an earlier release.
+	StartedAt time.Time `json:"started_at,omitzero"`
 }
 
 type reloadSignalsKey struct{}
@@ -51,7 +53,7 @@ func getReloadSignals(ctx context.Context) chan os.Signal {
 
 // reloadOnSignal gives the result to the sender of the signal, who may be SignalReload, and raises an alarm for any other.
 func (d *Daemon) reloadOnSignal() {
-	var result reloadResult
+	result := reloadResult{StartedAt: time.Now()}
 	logger := d.WriteLogger.With("actor", "SIGHUP", "request", "reload")
 	if err := d.reloadConfig(); err == nil {
 		logger.Info(httpapi.WriteMessage)
@@ -61,13 +63,29 @@ func (d *Daemon) reloadOnSignal() {
 		d.Alarms.Set(httpapi.GetStatus(err) != http.StatusNotImplemented, alarmReloadRefused, SeverityWarning,
 			"the previous configuration stays in use: "+err.Error())
 	}
-	content, _ := json.Marshal(result) // It holds only a string.
-	// A hung disk must not block the next reload.
+	content, _ := json.Marshal(result) // It holds only a string and a time.
+	// A hung disk must not block the next reload, and the last result must be written last.
+	previous, written := d.reloadResultWritten, make(chan struct{})
+	d.reloadResultWritten = written
 	go func() {
+		defer close(written)
+		if previous != nil {
+			<-previous
+		}
 		if err := durable.WriteFile(d.settings.getReloadResultPath(), content, 0o600); err != nil {
 			d.Logger.Warn("the result of the reload is not stored", "error", err)
 		}
 	}()
+}
+
+// waitForReloadResult returns once reloadOnSignal has stored its last result, or after trustFlushTimeout.
+func (d *Daemon) waitForReloadResult() {
+	if d.reloadResultWritten != nil {
+		select {
+		case <-d.reloadResultWritten:
+		case <-time.After(trustFlushTimeout):
+		}
+	}
 }
 
 func (c Common) getReloadResultPath() string {
@@ -80,6 +98,7 @@ func SignalReload(ctx context.Context, settings Common, pid int) error {
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	signalledAt := time.Now()
 	for signal := syscall.SIGHUP; ; signal = 0 { // Signal 0 only tests that the process exists.
 		if err := syscall.Kill(pid, signal); err != nil {
 			return fmt.Errorf("process %d: %w", pid, err)
@@ -89,6 +108,8 @@ func SignalReload(ctx context.Context, settings Common, pid int) error {
 		}
 		var result reloadResult
 		if content, err := os.ReadFile(path); err != nil || json.Unmarshal(content, &result) != nil {
+			continue
+		} else if !result.StartedAt.IsZero() && result.StartedAt.Before(signalledAt) { // That reload may have read an earlier file.
 			continue
 		} else if result.Error != "" {
 			return fmt.Errorf("the daemon refused the reload: %s", result.Error)

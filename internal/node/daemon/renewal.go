@@ -56,7 +56,7 @@ func (d *Daemon) saveRenewal() {
 
 func (d *Daemon) runRenewals(ctx context.Context) error {
 	if d.Credentials != nil && d.SendRenewal != nil {
-		renewal.Run(ctx, d.Credentials, d.SendRenewal, func(err error) {
+		renewal.Run(ctx, d.Credentials, renewal.CheckInterval, d.SendRenewal, func(err error) {
 			renewal.LogResult(d.Logger, "TLS certificate", d.Credentials, err)
 			d.renewalError.Store(&err)
 		})

@@ -32,7 +32,7 @@ func FuzzHasLongArray(f *testing.F) {
 		text := []byte(strings.Replace(template, "$", strings.Repeat("0,", MaxArrayLength-1), 4))
 		var value any
 		if json.Unmarshal(text, &value) == nil {
-			actual := hasLongArray(text)
+			actual := hasLongArray(text, MaxArrayLength)
 			// A repeated name hides a member from value.
 			require.True(t, actual == containsLongArray(value) || actual && strings.Count(template, ":") > 1)
 		}

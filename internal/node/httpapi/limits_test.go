@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/node/identity/identitytest"
 )
@@ -168,6 +169,18 @@ func TestConcurrentRequestsOfOneRoleRefuseNoOtherCaller(t *testing.T) {
 	require.NoError(t, postEcho(64501, identity.RoleCache))
 	releaseRequests()
 	require.NoError(t, postEcho(64500, identity.RoleCache))
+}
+
+func TestSharedMuxAcceptsAllROAsOfAHostedMember(t *testing.T) {
+	mux := NewMux(nil)
+	mux.IsShared = true
+	HandleJSON(mux, "POST /count", AllowPublic, func(_ *http.Request, input api.ROAChange) (int, error) { return len(input.Add), nil })
+	for count, expected := range map[int]string{65536: "65536\n", 65537: "an array exceeds the limit of 65536"} {
+		body := strings.NewReader(`{"add":[` + strings.Repeat("{},", count-1) + "{}]}")
+		response := httptest.NewRecorder()
+		mux.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/count", body))
+		require.Contains(t, response.Body.String(), expected)
+	}
 }
 
 func TestSharedMuxRefusesALongArray(t *testing.T) {

@@ -33,6 +33,8 @@ type Mux struct {
 	IsShared bool
 	// DescribeOwnRevocation is optional. It extends the refusal of a caller of the server's network once that network is revoked.
 	DescribeOwnRevocation func() string
+	// CheckCaller is optional. It can refuse an authenticated caller of a route that is not public.
+	CheckCaller func(*http.Request) error
 	// GetTime is optional, and replaces the local clock in each response's Date header.
 	GetTime func() time.Time
 	// OnCATime is optional. It receives the Date header of each authorized request by a CA.
@@ -140,6 +142,11 @@ func (m *Mux) authorizeRequest(request *http.Request, rule Rule) error {
 			return Errorf(http.StatusForbidden, "%s: %w", m.DescribeOwnRevocation(), err)
 		}
 		return Errorf(http.StatusForbidden, "%w", err)
+	}
+	if m.CheckCaller != nil {
+		if err := m.CheckCaller(request); err != nil {
+			return Errorf(http.StatusForbidden, "%w", err)
+		}
 	}
 	if !rule(m.server, caller) {
 		return Errorf(http.StatusForbidden, "%s is not authorized for %s on %s", caller, request.Pattern, m.server)

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"crypto/x509"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +26,13 @@ func getIssueTime(certificate *x509.Certificate) time.Time {
 		}
 	}
 	return issuedAt
+}
+
+// HasAuthorityIssuedBefore reports whether chain has a member's authority that the root first certified before instant.
+func HasAuthorityIssuedBefore(chain []*x509.Certificate, instant time.Time) bool {
+	return slices.ContainsFunc(chain, func(certificate *x509.Certificate) bool {
+		return isMemberAuthority(certificate) && certificate.NotBefore.Add(clockSkewMargin).Before(instant)
+	})
 }
 
 // getNextIssueTime returns the earliest issue time that no known revocation of holder covers.

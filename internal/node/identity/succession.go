@@ -122,6 +122,9 @@ func (a *Authority) findSuccession() *x509.Certificate {
 // IsReplacingRoot reports whether ReplaceRoot has been called and RetirePreviousRoot has not.
 func (a *Authority) IsReplacingRoot() bool { return a.findSuccession() != nil }
 
+// HasPredecessor reports whether the root's key has replaced another.
+func (a *Authority) HasPredecessor() bool { return len(a.previousSecrets) > 0 }
+
 // ReplaceRoot gives the root a new key, which issues all later certificates, and destroys the
 // previous one. The certificates issued so far stay valid until RetirePreviousRoot.
 func (a *Authority) ReplaceRoot() error {

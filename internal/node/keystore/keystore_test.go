@@ -20,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/go-tpm/tpm2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -105,6 +106,28 @@ func TestPausedStoreTimesOutAndRecovers(t *testing.T) {
 		server.SendSignal(syscall.SIGCONT)
 		testutil.WaitForSuccess(t, time.Minute, func() error { return ProbeKey(key) })
 	})
+}
+
+func TestFirstSignatureWaitsForASlowKeyGenerationOfATPM(t *testing.T) {
+	t.Parallel()
+	server := keystoretest.StartTPM(t)
+	text := testutil.Must(EncodeKey(testutil.Must(GenerateKey(server.URI, P256))))
+	socketPath := testutil.Must(parseURI(server.URI)).(*tpm).path
+	listener := testutil.Must(net.Listen("unix", socketPath+"2"))
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		client, upstream := testutil.Must(listener.Accept()), testutil.Must(dialSocket(socketPath))
+		defer func() { _ = errors.Join(client.Close(), upstream.Close()) }()
+		go func() { _, _ = io.Copy(client, upstream) }()
+		command := make([]byte, 4096)
+		for length, err := client.Read(command); err == nil; length, err = client.Read(command) {
+			if tpm2.TPMCC(binary.BigEndian.Uint32(command[6:])) == tpm2.TPMCCCreatePrimary {
+				time.Sleep(signatureTimeout + time.Second)
+			}
+			_, _ = upstream.Write(command[:length])
+		}
+	}()
+	require.NoError(t, ProbeKey(testutil.Must(DecodeKey(bytes.Replace(text, []byte(socketPath), []byte(socketPath+"2"), 1), P256))))
 }
 
 func TestErasedStoreGivesNoSignature(t *testing.T) {

@@ -83,6 +83,12 @@ func parseURI(uri string) (device, error) {
 	return nil, config.InputErrorf("key store is %q, expected %s, with absolute paths", uri, uriForms)
 }
 
+var areTimeoutsFixed atomic.Bool
+
+// FixTimeouts is for a daemon. A process's first use of a key in a TPM generates it again, and by default waits for that. After this
+// call it fails after the usual timeout, while the generation continues for the next attempt.
+func FixTimeouts() { areTimeoutsFixed.Store(true) }
+
 // runOperation waits at most timeout for the device and the result. A hung device gets hungTimeout, so that it stalls no event loop twice.
 func runOperation[T any](s *store, timeout time.Duration, operation func() (T, error)) (result T, err error) {
 	if s.isHung.Load() {
@@ -111,6 +117,10 @@ func runOperation[T any](s *store, timeout time.Duration, operation func() (T, e
 			}
 			return done.result, nil
 		case <-timer.C:
+			if device, isTPM := s.device.(*tpm); isTPM && !areTimeoutsFixed.Load() && device.isGenerating() {
+				timer.Reset(signatureTimeout)
+				continue
+			}
 			s.isHung.Store(true)
 			return result, fmt.Errorf("%w: %s: it does not answer", ErrUnavailable, s.uri)
 		}

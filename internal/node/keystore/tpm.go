@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/go-tpm/tpm2"
@@ -22,6 +23,8 @@ type tpm struct {
 	rejectedPIN []byte
 	// keys saves a key generation for each signature, until the TPM is reset.
 	keys map[string]savedKey
+	// generationDeadline is when an operation that includes the latest key generation is overdue.
+	generationDeadline atomic.Pointer[time.Time]
 }
 
 type savedKey struct {
@@ -109,6 +112,8 @@ func (t *tpm) createPrimary(channel transport.TPM, name string, algorithm Algori
 			return nil, err
 		}
 	}
+	t.generationDeadline.Store(new(time.Now().Add(creationTimeout)))
+	defer func() { t.generationDeadline.Store(new(time.Now().Add(signatureTimeout))) }()
 	created, err = tpm2.CreatePrimary{
 		PrimaryHandle: tpm2.AuthHandle{Handle: tpm2.TPMRHOwner, Auth: tpm2.PasswordAuth(password)},
 		InPublic:      tpm2.New2B(buildTemplate(name, algorithm)),
@@ -133,6 +138,11 @@ func (t *tpm) createPrimary(channel transport.TPM, name string, algorithm Algori
 	}
 	t.keys[name] = savedKey{context: saved.Context, name: created.Name, publicKey: publicKey}
 	return created, nil
+}
+
+func (t *tpm) isGenerating() bool {
+	deadline := t.generationDeadline.Load()
+	return deadline != nil && time.Now().Before(*deadline)
 }
 
 func (t *tpm) loadPublicKey(name string, algorithm Algorithm, _ bool) (crypto.PublicKey, error) {

@@ -18,8 +18,10 @@ const (
 	PollInterval = 2 * time.Second
 	// attemptTimeout covers several of the CA's lease requests, through which it learns of a queued request.
 	attemptTimeout = 40 * time.Second
-	// maxCheckInterval bounds the delay after a failure, a step of the clock or a replacement of the files.
+	// maxCheckInterval bounds the delay after a failure or a step of the clock.
 	maxCheckInterval = time.Hour
+	// CheckInterval lets Run renew a replacement with the shortest lifetime, 2 minutes, when that is due.
+	CheckInterval = 30 * time.Second
 )
 
 // SendFunc sends a request once. Its error means that no server has taken the request.
@@ -53,7 +55,8 @@ func Renew(ctx context.Context, certificate Certificate, send SendFunc) error {
 }
 
 // Run renews certificate whenever that is due, until ctx ends. observeResult gets the result of each attempt.
-func Run(ctx context.Context, certificate Certificate, send SendFunc, observeResult func(error)) {
+// It notices a replaced certificate within checkInterval.
+func Run(ctx context.Context, certificate Certificate, checkInterval time.Duration, send SendFunc, observeResult func(error)) {
 	for retryDelay := PollInterval; ctx.Err() == nil; {
 		schedule := certificate.GetSchedule()
 		delay := min(schedule.Lifetime/24, maxCheckInterval)
@@ -69,8 +72,18 @@ func Run(ctx context.Context, certificate Certificate, send SendFunc, observeRes
 		} else if retryDelay = PollInterval; !schedule.NoRenewal {
 			delay = min(time.Until(schedule.GetRenewalTime()), maxCheckInterval)
 		}
-		clock.Sleep(ctx, delay)
+		waitForReplacement(ctx, certificate, schedule.ExpiresAt, delay, checkInterval)
 	}
+}
+
+// waitForReplacement returns when certificate no longer expires at expiresAt, after timeout, or when ctx ends.
+func waitForReplacement(ctx context.Context, certificate Certificate, expiresAt time.Time, timeout, checkInterval time.Duration) {
+	for ; timeout > checkInterval; timeout -= checkInterval {
+		if !clock.Sleep(ctx, checkInterval) || !certificate.GetSchedule().ExpiresAt.Equal(expiresAt) {
+			return
+		}
+	}
+	clock.Sleep(ctx, timeout)
 }
 
 // LogResult writes the result of an attempt to renew certificate, which subject names.

@@ -74,7 +74,7 @@ func TestHolderRetriesThroughAnOutageAndThenRenewsEveryTwoMonths(t *testing.T) {
 		defer cancel()
 		var renewalDays []int
 		failureCount := 0
-		Run(ctx, credentials, Combine(silent, issuer), func(err error) {
+		Run(ctx, credentials, maxCheckInterval, Combine(silent, issuer), func(err error) {
 			if err == nil {
 				renewalDays = append(renewalDays, int(time.Since(issuedAt)/day))
 			} else {
@@ -83,5 +83,25 @@ func TestHolderRetriesThroughAnOutageAndThenRenewsEveryTwoMonths(t *testing.T) {
 		})
 		assert.Equal(t, []int{250, 310, 370}, renewalDays)
 		assert.InDelta(t, 5*24, failureCount, 12, "one attempt per hour from day 245")
+	})
+}
+
+func TestHolderRenewsAShortLivedReplacementWhenThatIsDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		root, directory := testutil.Must(identity.NewRoot()), t.TempDir()
+		credentials := testutil.Must(identity.Load(testutil.Must(root.IssueFiles(directory, identity.RoleCache, "c1"))))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var replacedAt time.Time
+		time.AfterFunc(time.Second, func() {
+			request := identity.LeafRequest{Role: identity.RoleCache, Name: "c1", Terms: identity.Terms{Lifetime: 2 * time.Minute}}
+			testutil.Must(testutil.Must(root.IssueRequestedLeaf(request)).Save(directory))
+			replacedAt = time.Now()
+		})
+		Run(ctx, credentials, CheckInterval, func(context.Context, identity.RenewalRequest) (api.RenewalAnswer, error) {
+			cancel()
+			return api.RenewalAnswer{}, ctx.Err()
+		}, func(error) {})
+		assert.Equal(t, 40*time.Second, time.Since(replacedAt))
 	})
 }

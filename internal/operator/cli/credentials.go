@@ -32,7 +32,7 @@ func startRenewal(
 	if !credentials.GetSchedule().IsDue() {
 		endAttempt()
 	}
-	go renewal.Run(ctx, credentials, renewal.SendToServers(credentials, servers), func(err error) {
+	go renewal.Run(ctx, credentials, renewal.CheckInterval, renewal.SendToServers(credentials, servers), func(err error) {
 		if err == nil {
 			err = credentials.ReplaceCertificateFile()
 		}

@@ -291,10 +291,12 @@ func revokeWithoutKeyStore(
 }
 
 func newReplaceTLSRootCommand() *cobra.Command {
-	var isFinish, isForced bool
-	command := newFederationSubcommand("replace-tls-root DIR [--finish]", "Start, follow or finish the replacement of the TLS root", 1,
+	var isStart, isFinish, isForced bool
+	command := newFederationSubcommand("replace-tls-root DIR [--start | --finish]", "Start, follow or finish a replacement of the TLS root", 1,
 		func(command *cobra.Command, federation *enrolment.Federation, _ []string) error {
-			if isFinish {
+			if isStart && isFinish {
+				return config.InputErrorf("--start excludes --finish")
+			} else if isFinish {
 				retireRoot := federation.RetireTLSRoot
 				if isForced {
 					retireRoot = federation.ForceTLSRootRetirement
@@ -306,6 +308,11 @@ func newReplaceTLSRootCommand() *cobra.Command {
 					"Recorded the retirement of the old TLS root. The running trust anchor distributes it. Take a new backup.")
 			} else if isForced {
 				return config.InputErrorf("--force needs --finish")
+			}
+			if hasFinished, err := federation.HasFinishedTLSRootReplacement(); err != nil {
+				return err
+			} else if hasFinished && !isStart {
+				return config.InputErrorf("the last replacement of the TLS root is finished, and nothing was changed; --start begins another")
 			}
 			remaining, err := federation.ReplaceTLSRoot(command.Context())
 			if err != nil {
@@ -319,6 +326,7 @@ func newReplaceTLSRootCommand() *cobra.Command {
 				}
 			})
 		})
+	command.Flags().BoolVar(&isStart, "start", false, "begin a replacement also after an earlier one has finished")
 	command.Flags().BoolVar(&isFinish, "finish", false, "retire the old root, and with it all credentials that have not been issued again")
 	command.Flags().BoolVar(&isForced, "force", false, "with --finish: also cut off the members' nodes and operators that have the old root")
 	return command

@@ -169,6 +169,16 @@ grep -x 'asn = 64500' third/router.toml
 `)
 }
 
+func TestJoinedCacheGetsTheCurrentLocator(t *testing.T) {
+	startGuideFederation(t).Run(joinFunctions + `
+roll_anchor_key() { pathseal ca rollover trust-anchor --wait "$@" --server 127.0.1.10:8443 --credentials federation/tls/operator; }
+roll_anchor_key; roll_anchor_key --finish
+has_exit_code 1 cmp federation/pathseal.tal as64500/pathseal.tal
+pathseal join "$(create_token cache cache2)" --directory joined
+cmp federation/pathseal.tal joined/cache-tls/pathseal.tal
+`)
+}
+
 func TestTokenIsSingleUseAcrossRestartTakeoverAndRestore(t *testing.T) {
 	shell := startGuideFederation(t)
 	shell.Run(joinFunctions + `

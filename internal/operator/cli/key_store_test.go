@@ -112,6 +112,7 @@ for attempt in 1 2; do
   has_output 'router keys of AS64500 are revoked' pathseal federation revoke federation --asn 64500 --credentials federation/tls/operator
 done
 wait_until has_route unsigned
+wait_until has_output 'the federation has revoked AS64500' pathseal repo status --server 127.0.1.1:8443
 `)
 	federationStore.Start()
 	shell.Run(`
@@ -131,6 +132,7 @@ wait_until has_route unsigned
 # The trust anchor's own key is in a file, so it withdraws the member's certificate.
 wait_until has_output ca_not_certified as_federation health --server 127.0.2.10:8443
 `)
+	shell.Run("stop_daemon federation/ca; start_daemon ca federation/ca; wait_until has_output key_store_unavailable as_federation health")
 	store.SendSignal(syscall.SIGCONT)
 	shell.Run("wait_until has_output 'is revoked by the federation' pathseal repo status --server 127.0.1.1:8443")
 }
@@ -153,6 +155,26 @@ wait_until has_output key_store_unavailable pathseal health
 `)
 	memberStore.Start()
 	shell.Run("pathseal health --wait 1m; pathseal rollover start umea --wait; has_route valid")
+}
+
+func TestMemberIsReleasedAfterItsOwnCAHasMovedItsKeyIntoAStore(t *testing.T) {
+	startGuideFederation(t).Run(tlsFunctions + hostedMemberScript + fmt.Sprintf("store='%s'\n", keystoretest.StartTPM(t).URI) + `
+at_host() { pathseal federation "$1" federation "${@:2}" --server 127.0.1.30:8443; }
+at_own_ca() { pathseal "$@" --server 127.0.4.10:8443 --credentials bo; }
+at_host export --asn 64502 --recipient "$(pathseal ca backup-key export.key)" --output export
+mkdir as64502; sed '/^\[\[/,$d; s/64500/64502/; s/127.0.2.10:/127.0.4.10:/' as64500/ca.toml >as64502/ca.toml
+pathseal ca restore export --config as64502/ca.toml --identity export.key
+pathseal tls issue as64502 ca ca --output as64502/tls/ca
+start_daemon ca as64502/ca
+has_exit_code 1 at_host release --asn 64502
+wait_until at_own_ca ca takeover
+pathseal ca key-store as64502 "$store"
+wait_until at_own_ca ca rollover --wait
+stop_daemon federation/hosted1; start_daemon ca federation/hosted1
+wait_until has_output ca_not_certified at_host hosted
+at_host release --asn 64502
+test ! -e federation/hosted/as64502/tls-authority.json
+`)
 }
 
 func TestKeyCustodyGuide(t *testing.T) {

@@ -60,6 +60,9 @@ wait_until has_output 'remote error: tls' pathseal key list --credentials previo
 for name in rejoined absent; do pathseal key list --credentials $name; done
 as_hosted rollover start lulea --emergency --wait
 
+# The command that follows a replacement starts no further one.
+has_exit_code 2 pathseal federation replace-tls-root federation
+
 # A join's ca.pem lacks the retired root, although no command has changed the hosted CA's files since.
 count_certificates() { grep -c 'BEGIN CERTIFICATE' "$1"; }
 as_hosted token create viewer late | pathseal join - --directory late

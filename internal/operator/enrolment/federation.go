@@ -140,6 +140,12 @@ func (f *Federation) ReplaceTLSRoot(ctx context.Context) (remaining []string, er
 	return remaining, err
 }
 
+// HasFinishedTLSRootReplacement reports whether the root has been replaced before, and no replacement is in progress.
+func (f *Federation) HasFinishedTLSRootReplacement() (bool, error) {
+	root, err := identity.LoadAuthority(f.directory)
+	return err == nil && root.HasPredecessor() && !root.IsReplacingRoot(), err
+}
+
 // RetireTLSRoot revokes the root that ReplaceTLSRoot has replaced, once no holder depends on it.
 func (f *Federation) RetireTLSRoot(ctx context.Context) error { return f.retireTLSRoot(ctx, true) }
 

@@ -3,6 +3,8 @@ package enrolment
 import (
 	"cmp"
 	"context"
+	"crypto/rsa"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -168,20 +170,12 @@ func (h *Hosts) waitForStart(ctx context.Context, asn uint32) error {
 // HostMember certifies member asn with keys that the hosting processes hold, and creates those unless they exist.
 func (h *Hosts) HostMember(ctx context.Context, asn uint32, change ResourceChange) error {
 	return h.updateMember(ctx, asn, func(directory string, previous api.HostedFiles) (err error) {
-		member, err := h.federation.GetMember(asn)
+		isHosted, err := h.stageMember(ctx, directory, asn, previous)
+		if isHosted {
+			defer removeOnError(directory, &err) // The processes still have the keys.
+		}
 		if err != nil {
 			return err
-		}
-		if member.IsCertified() && h.checkEnrolment(directory, asn) != nil {
-			defer removeOnError(directory, &err) // The processes still have the keys.
-			if len(previous.Files) > 0 {
-				if err := hosting.WriteFiles(ctx, directory, previous); err != nil {
-					return err
-				}
-			}
-			if h.checkEnrolment(directory, asn) != nil {
-				return config.InputErrorf("AS%d is a member whose keys these processes lack: give its backup with --backup, or revoke it first", asn)
-			}
 		}
 		exchange := Exchange{
 			ASN: asn, RequestPath: filepath.Join(directory, "request.json"), ResponsePath: filepath.Join(directory, "response.json"),
@@ -199,6 +193,58 @@ func (h *Hosts) HostMember(ctx context.Context, asn uint32, change ResourceChang
 	})
 }
 
+// stageMember leaves the keys of member asn in directory, or none if it needs new ones. The processes' files are the latest if they
+// belong to the current enrolment, which isHosted reports. Otherwise a failed command may have left the only copy in directory.
+func (h *Hosts) stageMember(ctx context.Context, directory string, asn uint32, hosted api.HostedFiles) (isHosted bool, err error) {
+	member, err := h.federation.GetMember(asn)
+	if err != nil {
+		return false, err
+	}
+	if len(hosted.Files) > 0 {
+		err = h.visitFiles(ctx, hosted, func(copied string) error {
+			isHosted = h.checkEnrolment(copied, asn) == nil
+			return nil
+		})
+	}
+	switch digest, _ := computeTLSKeyDigest(directory); {
+	case err != nil:
+		return false, err
+	case isHosted:
+		return true, errors.Join(os.RemoveAll(directory), hosting.WriteFiles(ctx, directory, hosted))
+	case member.IsCertified() && h.checkEnrolment(directory, asn) != nil:
+		return false, errors.Join(os.RemoveAll(directory),
+			config.InputErrorf("AS%d is a member whose keys these processes lack: give its backup with --backup, or revoke it first", asn))
+	case member.IsTLSKeyRevoked(digest):
+		return false, os.RemoveAll(directory)
+	}
+	return false, nil
+}
+
+// visitFiles calls visit with a temporary authority directory that has files.
+func (h *Hosts) visitFiles(ctx context.Context, files api.HostedFiles, visit func(directory string) error) error {
+	directory, err := os.MkdirTemp(h.federation.directory, stagingDirectoryName)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(directory) }()
+	if err := hosting.WriteFiles(ctx, directory, files); err != nil {
+		return err
+	}
+	return visit(directory)
+}
+
+func computeTLSKeyDigest(directory string) ([]byte, error) {
+	authority, err := identity.LoadAuthority(directory)
+	if err != nil {
+		return nil, err
+	}
+	request, err := authority.CreateRequest()
+	if err != nil {
+		return nil, err
+	}
+	return identity.ComputeRequestKeyDigest(request)
+}
+
 func removeOnError(directory string, err *error) {
 	if *err != nil {
 		_ = os.RemoveAll(directory) // The next command replaces what remains.
@@ -211,15 +257,7 @@ func (h *Hosts) checkEnrolment(directory string, asn uint32) error {
 	if err != nil {
 		return err
 	}
-	authority, err := identity.LoadAuthority(directory)
-	if err != nil {
-		return err
-	}
-	request, err := authority.CreateRequest()
-	if err != nil {
-		return err
-	}
-	digest, err := identity.ComputeRequestKeyDigest(request)
+	digest, err := computeTLSKeyDigest(directory)
 	isCurrent := len(member.TLSKeys) == 0 ||
 		slices.ContainsFunc(member.TLSKeys, func(key federation.TLSKey) bool { return slices.Equal(key, digest) })
 	if err == nil && (!member.IsCertified() || !isCurrent || member.IsTLSKeyRevoked(digest)) {
@@ -288,36 +326,66 @@ func (h *Hosts) ExportMember(ctx context.Context, asn uint32, backupDirectory st
 	} else if len(files.Files) == 0 {
 		return config.InputErrorf("AS%d is not hosted", asn)
 	}
-	directory, err := os.MkdirTemp(h.federation.directory, stagingDirectoryName)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.RemoveAll(directory) }()
-	if err := hosting.WriteFiles(ctx, directory, files); err != nil {
-		return err
-	}
-	rpkiBackup, backupErr := ca.EncodeBackup(describeStagedCA(directory, asn))
-	authority, authorityErr := identity.LoadAuthority(directory)
-	if err := errors.Join(backupErr, authorityErr); err != nil {
-		return err
-	}
-	return writeArchive(filepath.Join(backupDirectory, archiveName), map[string][]byte{
-		rpkiBackupName: rpkiBackup, trustBackupName: authority.RootPEM(),
-		identity.AuthorityFileName: files.Files[identity.AuthorityFileName], ca.TALFileName: files.Files[ca.TALFileName],
-	}, recipients)
+	return h.visitFiles(ctx, files, func(directory string) error {
+		rpkiBackup, backupErr := ca.EncodeBackup(describeStagedCA(directory, asn))
+		authority, authorityErr := identity.LoadAuthority(directory)
+		if err := errors.Join(backupErr, authorityErr); err != nil {
+			return err
+		}
+		return writeArchive(filepath.Join(backupDirectory, archiveName), map[string][]byte{
+			rpkiBackupName: rpkiBackup, trustBackupName: authority.RootPEM(),
+			identity.AuthorityFileName: files.Files[identity.AuthorityFileName], ca.TALFileName: files.Files[ca.TALFileName],
+		}, recipients)
+	})
 }
 
-// ReleaseMember makes the hosting processes delete the keys of member asn, if it is revoked or its own CA holds the lease.
+// ReleaseMember makes the hosting processes delete the keys of member asn, if it is revoked or has moved to a CA of its own.
 func (h *Hosts) ReleaseMember(ctx context.Context, asn uint32) error {
-	switch member := h.findMember(asn); {
-	case member.Version == 0:
+	member := h.findMember(asn)
+	if member.Version == 0 {
 		return config.InputErrorf("AS%d is not hosted", asn)
-	case member.State == api.HostedReleased, member.State == api.HostedRevoked, member.State == api.LeaseStandby && member.Error == "":
-		return h.storeFiles(ctx, api.HostedFiles{ASN: asn}, member.Version)
-	default:
+	}
+	hasMoved := member.State == api.LeaseStandby && (member.Error == "" || h.lacksCertifiedKey(ctx, asn))
+	if !hasMoved && member.State != api.HostedReleased && member.State != api.HostedRevoked {
 		return fmt.Errorf("nothing was deleted, because no CA of AS%d itself is known to hold its lease: the hosted CA at %s is %s; "+
 			"the member must run 'ca takeover' first", asn, h.Addresses[0], member.State)
 	}
+	if err := h.storeFiles(ctx, api.HostedFiles{ASN: asn}, member.Version); err != nil {
+		return err
+	}
+	staged := filepath.Join(h.federation.directory, stagingDirectoryName, ca.FormatMemberDirectoryName(asn))
+	if !hasMoved && h.checkEnrolment(staged, asn) == nil { // It may be the only copy of a new admission's keys.
+		return nil
+	}
+	return os.RemoveAll(staged)
+}
+
+// lacksCertifiedKey reports whether member asn has only CA keys that the hosted files neither contain nor derive, such as one in a key
+// store. Its own CA has then made them, and the repository does not tell the hosted one who holds the lease.
+func (h *Hosts) lacksCertifiedKey(ctx context.Context, asn uint32) (isLacking bool) {
+	member, memberErr := h.federation.GetMember(asn)
+	files, filesErr := h.fetchFiles(ctx, asn)
+	if cmp.Or(memberErr, filesErr, h.federation.connectError) != nil || !member.IsCertified() {
+		return false
+	}
+	err := h.visitFiles(ctx, files, func(directory string) error {
+		keyFile := filepath.Join(directory, ca.KeyFileName)
+		stored, err := ca.LoadKey(keyFile)
+		if err != nil {
+			return err
+		}
+		isLacking = !slices.ContainsFunc(member.Enrolment.Keys.Value, func(key federation.Key) bool {
+			parsed, _ := x509.ParsePKIXPublicKey(key.PublicKey)
+			publicKey, isRSA := parsed.(*rsa.PublicKey)
+			if !isRSA || publicKey.Equal(stored.Public()) {
+				return true
+			}
+			_, err := ca.DeriveKey(keyFile, key.Label, publicKey)
+			return !errors.Is(err, ca.ErrKeyNotDerived)
+		})
+		return nil
+	})
+	return err == nil && isLacking
 }
 
 // openBackup returns the files of a result of BackUpCA, and its rpkiBackupName.
