@@ -51,6 +51,9 @@ const (
 	alarmViewStale = "view_stale"
 	// alarmROASourceFailed (warning) means that a ROA source is down. Its payloads are used until they expire. Action: Start it.
 	alarmROASourceFailed = "roa_source_failed"
+	// alarmRTRVersionLowered (warning) means that an error has led to an RTR version without a cache's ASPAs or router keys. The router
+	// keeps offering the latest version. Action: Run `view show`, and fix the cause at the cache.
+	alarmRTRVersionLowered = "rtr_version_lowered"
 	// alarmNotSigning (critical) means that the router's key is missing, revoked or within three cycles of its expiry, so it advertises
 	// unsigned routes. Action: Run `rollover status`.
 	alarmNotSigning = "not_signing"

@@ -74,6 +74,9 @@ func (r *router) updateViewAlarms(isFresh bool, signing signingState) {
 	alarms.Set(origins.FailedSourceCount > 0, alarmROASourceFailed, daemon.SeverityWarning,
 		fmt.Sprintf(`%d ROA-only sources do not answer; their payloads are used until they expire; "view show" gives the errors`,
 			origins.FailedSourceCount))
+	alarms.Set(origins.LoweredVersionCount > 0, alarmRTRVersionLowered, daemon.SeverityWarning,
+		fmt.Sprintf(`%d caches or ROA sources are read in an RTR version without their ASPAs or router keys; "view show" gives the errors`,
+			origins.LoweredVersionCount))
 	alarms.Set(r.config.BGPsec && signing.Key == nil, alarmNotSigning, daemon.SeverityCritical,
 		"no signing key of this router is in its view and far from expiry: routes are advertised unsigned")
 	alarms.Set(r.config.BGPsec && !signing.offersBGPsec, alarmBGPsecDisabled, daemon.SeverityCritical,

@@ -270,6 +270,9 @@ func (c *Client) listStatuses(isROASource bool) (statuses []api.CacheStatus) {
 		}
 		status := api.CacheStatus{Address: session.config.Address, Connected: session.connected, LastError: session.lastError,
 			Selected: c.selector.selected == session.source, ROAOnly: c.selector.isROAOnly(session.source)}
+		if session.latest != nil && session.latest.VersionError != nil {
+			status.LastError = session.latest.VersionError.Error()
+		}
 		if cache, isKnown := c.identities[session.address]; isKnown && !session.isPlainTCP {
 			status.Identity = cache.String()
 		}

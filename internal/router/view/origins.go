@@ -31,6 +31,8 @@ type SourceSummary struct {
 	IsSynchronized bool
 	// FailedSourceCount counts the ROA-only sources whose latest query failed.
 	FailedSourceCount int
+	// LoweredVersionCount is the number of caches and sources whose data has an rtr.Update.VersionError.
+	LoweredVersionCount int
 	// isPartial means that the view's payloads are missing. One of them could authorize a route
 	// that the others contradict, so no route is invalid.
 	isPartial bool
@@ -94,7 +96,8 @@ func (s *selector) expectsView() bool {
 
 // getOwnROAs returns the payloads that a ROA-only source contributes until its Expire Interval ends, or nil.
 func (s *selector) getOwnROAs(candidate *source, now time.Duration) *roa.Table {
-	if update := candidate.retained; update != nil && s.isROAOnly(candidate) && now < update.ReadAt+update.ExpireInterval {
+	if update := candidate.retained; update != nil && s.isROAOnly(candidate) && !candidate.isShutDown &&
+		now < update.ReadAt+update.ExpireInterval {
 		return update.ROAs
 	}
 	return nil
@@ -130,6 +133,9 @@ func (s *selector) updateOrigins(now time.Duration) {
 		addTable(s.getOwnROAs(candidate, now))
 		if candidate.hasFailed && s.isROAOnly(candidate) {
 			next.FailedSourceCount++
+		}
+		if candidate.update != nil && candidate.update.VersionError != nil {
+			next.LoweredVersionCount++
 		}
 		if candidate.retained == nil && (candidate.isROASource || candidate.isPlainTCP && !candidate.hasFailed) {
 			next.IsSynchronized = false

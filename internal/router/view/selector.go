@@ -27,6 +27,8 @@ type source struct {
 	isROASource, isPlainTCP bool
 	// hasFailed means that the latest query or connection failed.
 	hasFailed bool
+	// isShutDown means that a standard cache has sent Cache Shutdown since its latest data.
+	isShutDown bool
 	// awaitedUntil is when a source that a reload has added stops keeping selector.removedSources in use, or 0.
 	awaitedUntil time.Duration
 }
@@ -105,9 +107,9 @@ func (s *selector) applyExpiries(now Instant) {
 	}
 }
 
-// isOrphaned reports whether the view came from a cache that is no longer configured.
+// isOrphaned reports whether the view came from a cache that is no longer configured, or that has asked for its data to be flushed.
 func (s *selector) isOrphaned() bool {
-	return s.view != nil && !slices.Contains(s.sources, s.selected)
+	return s.view != nil && (!slices.Contains(s.sources, s.selected) || s.selected.isShutDown)
 }
 
 // getViewDeadline returns when the whole view expires.

@@ -96,7 +96,7 @@ func (s *cacheSession) storeUpdate(update *rtr.Update) {
 	s.owner.relay.heardAt = clock.Now()
 	s.connected = true
 	s.lastError = ""
-	s.hasFailed = false
+	s.hasFailed, s.isShutDown = false, false
 	s.owner.updateView()
 	if view := s.owner.selector.view; update.Extended && (view == nil || !view.Attested) {
 		s.rtrClient.RequestRefresh() // The cache's latest read is too early to become the view.
@@ -124,6 +124,7 @@ func (s *cacheSession) HandleError(err error, connected bool) {
 	s.connected = connected
 	s.lastError = err.Error()
 	s.hasFailed = true
+	s.isShutDown = s.isShutDown || s.isPlainTCP && rtr.IsCacheShutdown(err)
 	if !connected {
 		s.probes = nil
 		s.owner.updateProbes()

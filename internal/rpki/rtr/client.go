@@ -84,6 +84,7 @@ type Client struct {
 	// refreshDelay follows a successful query, and retryDelay a failed one.
 	refreshDelay, retryDelay       time.Duration
 	hasSynchronized, hasServedKeys bool
+	versions                       versionState
 }
 
 // NewClient returns a client that does nothing until Run is called.
@@ -129,9 +130,13 @@ func (c *Client) RequestRefresh() { notify.Send(c.refreshPending) }
 // the last query failed. It does not block.
 func (c *Client) RequestQuery() { c.isQueryPending.Store(true) }
 
+func (c *Client) getMaxReconnectDelay() time.Duration {
+	return min(model.Cycle(c.options.Cycle).PollInterval(), 5*time.Second)
+}
+
 // Run keeps a session open until ctx ends.
 func (c *Client) Run(ctx context.Context) {
-	backOff := retry.NewBackOff(min(model.Cycle(c.options.Cycle).PollInterval(), 5*time.Second))
+	backOff := retry.NewBackOff(c.getMaxReconnectDelay())
 	for startedAt := time.Now(); ctx.Err() == nil; {
 		c.adjustTimeout(time.Since(startedAt))
 		startedAt = time.Now()
@@ -188,7 +193,7 @@ func (c *Client) runSession(ctx context.Context, version uint8) error {
 	if transport.tlsState.NegotiatedProtocol == previousProtocol {
 		version = min(version, 1)
 	}
-	session := &clientSession{stream: transport, client: c, version: version}
+	session := &clientSession{stream: transport, client: c, version: version, versionRetryAt: c.scheduleVersionRetry()}
 	session.hasInheritedVersion = c.options.PlainTCP && version < latestVersion && c.base != nil && c.base.Version == version
 	if session.extended {
 		group.Go(func() { cancel(session.sendReports(ctx, version)) })

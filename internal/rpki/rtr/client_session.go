@@ -29,6 +29,8 @@ type clientSession struct {
 	// isSubscribed means that the cache sends revocation records instead of retired keys.
 	isSubscribed bool
 	batches      batchExchange
+	// versionRetryAt, unless zero, is when the session ends with errVersionRetry.
+	versionRetryAt time.Time
 	// queriedAt, on clock.Now, precedes the latest query.
 	queriedAt time.Duration
 	// attestation is the latest one received. The cache omits it while the position is unchanged.
@@ -50,9 +52,14 @@ func (s *clientSession) pollCache() error {
 		case err != nil:
 			return err
 		default:
+			update.VersionError = s.client.versions.recordTransfer(update.Version)
 			handler.HandleUpdate(update)
 			s.client.setBase(update)
 			delay = s.client.refreshDelay
+		}
+		hasVersionRetry := !s.versionRetryAt.IsZero()
+		if hasVersionRetry {
+			delay = min(delay, max(time.Until(s.versionRetryAt), 0))
 		}
 		checkInterval := delay
 		if err == nil && !s.extended && s.client.hasServedKeys {
@@ -60,6 +67,9 @@ func (s *clientSession) pollCache() error {
 		}
 		if err := s.waitForNextQuery(time.Now().Add(delay), checkInterval); err != nil {
 			return err
+		}
+		if hasVersionRetry && !time.Now().Before(s.versionRetryAt) {
+			return errVersionRetry
 		}
 	}
 }
@@ -176,6 +186,8 @@ func (s *clientSession) dispatchPDU() (pdu, error) {
 	}
 	switch message.getType() {
 	case typeErrorReport:
+		// No Data Available in the query's version shows that the cache supports it, even if the connection ends next.
+		s.negotiated = s.negotiated || ErrorCode(message.getField()) == CodeNoDataAvailable && message.getVersion() == s.version
 		return nil, parseErrorReport(message)
 	case typeSerialNotify:
 		s.notified = true

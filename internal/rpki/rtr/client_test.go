@@ -252,8 +252,11 @@ func TestClientDowngradesToVersionZero(t *testing.T) {
 		if refusesVersionOne {
 			require.NoError(t, cache.sendErrorReport(0, newError(CodeUnsupportedVersion, "version 0 only")))
 			cache = acceptClient(t, listener, 0)
+			require.EqualValues(t, 1, cache.expectPDUs(typeResetQuery)[0].getVersion())
+			require.NoError(t, cache.sendErrorReport(0, newError(CodeUnsupportedVersion, "version 0 only")))
+			cache = acceptClient(t, listener, 0)
 			if version := cache.expectPDUs(typeResetQuery)[0].getVersion(); version != 0 {
-				t.Errorf("second query has version %d, expected 0", version)
+				t.Errorf("third query has version %d, expected 0", version)
 			}
 		}
 		cache.addPDU(typeCacheResponse, 1)

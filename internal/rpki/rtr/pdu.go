@@ -73,7 +73,7 @@ const (
 // ErrorCode is the code of an Error Report PDU.
 type ErrorCode uint16
 
-// The error codes of RFC 8210, section 12, and the one that version 2 adds for ASPA PDUs.
+// The error codes of RFC 8210, section 12, and those of version 2 on which the client acts.
 const (
 	CodeCorruptData ErrorCode = iota
 	CodeInternalError
@@ -85,6 +85,7 @@ const (
 	CodeDuplicateAnnouncement
 	CodeUnexpectedVersion
 	CodeASPAProviderList
+	CodeCacheShutdown ErrorCode = 13
 )
 
 // Error is a protocol error, either detected locally or received in an Error Report.
@@ -112,6 +113,9 @@ func hasCode(err error, code ErrorCode) bool {
 	protocolError, ok := errors.AsType[*Error](err)
 	return ok && protocolError.Code == code
 }
+
+// IsCacheShutdown reports whether a cache has asked with err that its data be flushed (draft-ietf-sidrops-8210bis section 8.6).
+func IsCacheShutdown(err error) bool { return hasCode(err, CodeCacheShutdown) }
 
 // pdu is one encoded PDU whose length is within the limits of its type.
 type pdu []byte

@@ -20,6 +20,8 @@ type Update struct {
 	HasRevocations bool
 	// Version is the protocol version. Version 0 carries no keys.
 	Version uint8
+	// VersionError, unless nil, is why Version lacks router keys or ASPAs that the cache has served in a higher one.
+	VersionError error
 	// ExpireInterval is how long after ReadAt the data of a standard session may be used.
 	ExpireInterval time.Duration
 	// refreshInterval and retryInterval are the cache's other timing parameters (RFC 8210 section 6).
