@@ -28,6 +28,8 @@ author knew, whatever any clock says. The clock orders only decisions that did n
 | How does `ca apply-config` win? | A marker; naming every item | Both. The marker supersedes queued additions, which the file cannot name. The items supersede lost removals, also those inside a checkpoint. |
 | When may a holder forget a fork? | After its push; after the replay | After the replay. A second recovery can lose the repository's list of forked commits. |
 
+A CA shows no state until the last forked commit is replayed, but it acts on the ledger's quarantines at once. So one commit replays a quarantine together with its lost end.
+
 An event that only fills a gap, such as the enrolment of a file's router that no log knows, has the lowest version, so any returning decision replaces it.
 
 ## Checks

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -166,7 +167,36 @@ func (l *Log[State]) buildReplay(base *snapshot[State]) (Change[State], error) {
 		l.logSkippedEvents(events, selected)
 		change.Events = append(change.Events, selected...)
 	}
+	if slices.ContainsFunc(change.Events, isQuarantineEvent) {
+		later, err := l.listLaterQuarantineEvents(base.chain, change.Events)
+		change.Events = append(change.Events, versions.ApplyEvents(l.options.Fold, change.Events).SelectLater(l.options.Fold, later...)...)
+		return change, err
+	}
 	return change, nil
+}
+
+func isQuarantineEvent(event authority.Event) bool {
+	return event.Kind == ledger.KindQuarantined || event.Kind == ledger.KindQuarantineLifted
+}
+
+// listLaterQuarantineEvents returns what the descendants of the first forked commit decide about the quarantines in events.
+// A CA acts on the ledger's quarantines also while its view waits for the other replays, so one commit must have all of them.
+func (l *Log[State]) listLaterQuarantineEvents(chain authority.Chain, events []authority.Event) (later []authority.Event, err error) {
+	for index := 1; index < len(chain.Forked) && chain.Forked[index].Previous == chain.Forked[index-1].Hash; index++ {
+		commit, _, err := authority.DecodeCommit(chain.Forked[index].Content)
+		if err != nil {
+			return nil, err
+		}
+		for _, event := range commit.ListImportedEvents() {
+			hasRouter := func(earlier authority.Event) bool {
+				return isQuarantineEvent(earlier) && earlier.Router == event.Router
+			}
+			if isQuarantineEvent(event) && slices.ContainsFunc(events, hasRouter) && (commit.Operator != "" || l.copy.isSignerTrusted(commit)) {
+				later = append(later, event)
+			}
+		}
+	}
+	return later, nil
 }
 
 func (l *Log[State]) logSkippedEvents(events, selected []authority.Event) {

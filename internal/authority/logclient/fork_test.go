@@ -11,6 +11,7 @@ import (
 	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/authority/logtest"
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
@@ -117,4 +118,30 @@ func TestUpgradedAuthorityWritesTheVersionsOfItsCopy(t *testing.T) {
 		require.EqualValues(t, 5, active.GetView().Revision)
 	}
 	require.Equal(t, logtest.Values{"name": "lost", "other": "later"}, testutil.Must(late.Synchronize(t.Context())).State)
+}
+
+func TestReplayCommitsALostQuarantineTogetherWithItsEnd(t *testing.T) {
+	repository := logtest.NewRepository()
+	late := openLog(repository, "")
+	commitEvents(t, late, logtest.NewEvent("name", "initial"))
+	backup := repository.Snapshot()
+	for _, kind := range []ledger.Kind{ledger.KindQuarantined, logtest.KindValueSet, ledger.KindQuarantineLifted} {
+		event := logtest.NewEvent(map[bool]string{false: "r1", true: "name"}[kind == logtest.KindValueSet], string(kind))
+		event.Kind = kind
+		commitEvents(t, late, event)
+	}
+
+	repository.Restore(backup)
+	commitEvents(t, openLog(repository, ""), logtest.NewEvent("fork", "value"))
+	testutil.Must(late.Synchronize(t.Context()))
+	var kinds [][]ledger.Kind
+	for _, link := range repository.Snapshot()[testID].ListLinksAfter(2) {
+		commit, _, err := authority.DecodeCommit(link.Content)
+		require.NoError(t, err)
+		kinds = append(kinds, nil)
+		for _, event := range commit.Events {
+			kinds[len(kinds)-1] = append(kinds[len(kinds)-1], event.Kind)
+		}
+	}
+	require.Equal(t, [][]ledger.Kind{{ledger.KindQuarantined, ledger.KindQuarantineLifted}, {logtest.KindValueSet}, nil}, kinds)
 }
