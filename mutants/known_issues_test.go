@@ -24,7 +24,8 @@ func submitAfterRecovery(roas string) []edit {
 		{"ca/member/routers.go", "	if err := m.enrolUnknownRouters(ctx);", `
 			if firstEpoch = cmp.Or(firstEpoch, m.log.GetView().Epoch); firstEpoch != m.log.GetView().Epoch {
 				state, file := m.log.predictState(), m.log.file.Load()
-				_ = m.log.enqueueEvents(m.log.author.PlanReload(state, memberlog.Version{ROAs: state.ROAs}, memberlog.Version{ROAs: ` + roas + `})...)
+				events := m.log.author.PlanReload(state, memberlog.Version{ROAs: state.ROAs}, memberlog.Version{ROAs: ` + roas + `})
+				_ = m.log.enqueueEvents(time.Now(), events...)
 			}
 			if err := m.enrolUnknownRouters(ctx);`},
 	}

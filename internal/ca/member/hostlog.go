@@ -99,8 +99,8 @@ func openHostLog(n *ca.Node) (h *hostLog, err error) {
 		h.applied = ca.AppliedVersion{EnrolmentSKI: n.GetEnrolmentSKI(), Version: file}
 	}
 	// A full disk must not keep a CA from starting. The next reload submits the same events.
-	events, next := h.author.PlanStart(h.predictState(), h.applied.Version, file)
-	if err := h.submitEvents(findEditTime(n), events, next); err != nil {
+	startEvents, next := h.author.PlanStart(h.predictState(), h.applied.Version, file)
+	if err := h.submitEvents(findEditTime(n), startEvents, next); err != nil {
 		ca.SetErrorAlarm(n.Daemon.Alarms, alarmConfigNotSaved, daemon.SeverityCritical, err)
 	}
 	httpapi.HandleQuery(n.Daemon.Mux, "POST "+api.PathConfigApply, httpapi.AllowSameNetwork(identity.RoleOperator), h.handleReplacement)
