@@ -34,7 +34,7 @@ var revocationCases = []faultCase{
 		l.crashNodes("ca:64500", "ca:ta")
 		l.loseWrites(func() {
 			defer l.startClaim(claimLossPermitted, "a")()
-			l.requireCommand("key revoke %s --as-federation --reason leaked", ski) // No claim, because the ledger loses it.
+			l.requireCommand("key revoke %s --as-federation --reason leaked", ski) // No claim, because the ledger loses it for a while.
 			time.Sleep(l.Cycle + deliveryAllowance)
 		}, l.restartCaches)
 		start := time.Now()
@@ -45,9 +45,10 @@ var revocationCases = []faultCase{
 		}
 		l.probeReachability("a")
 		l.expectAlarm("not_signing")
+		l.checkLedgerKey(l.nodes[l.findNodeIndex("replica:0")], ski) // The routers have returned it, and no CA runs.
 		l.undoFaults()
 		l.waitForListeners("ca:64500")
-		l.expectState("the CA replaces a key that only routers know as revoked", "d", uncoveredPrefix, stateSigned, 2*l.Cycle)
+		l.expectSigningOfA()
 		l.requireRollover("a", "")
 		l.claimRevocations(ski)
 		l.expectKeyUnused(ski, start)

@@ -13,4 +13,6 @@ A cache also used to skip a record for good if it offered it to a replica before
 
 **Test.** `TestRouterReturnsOnlyTheBatchesThatACacheLacks`, `TestSignedBatchSurvivesRestarts`, `TestRoutersGetTheBatchOfARevocationOnlyWhileItsKeyIsPublished`.
 
-**Cost.** Two RTR PDU types, which a flag in the Subscription negotiates, and about 3 kB per such revocation at each router.
+**Cost.** Two RTR PDU types, which a flag in the Subscription negotiates, and about 3 kB per such revocation at each router. A returning CA now finds the revocation
+in the ledger and stages the next key, as after any revocation in its absence, where it used to start an emergency on its router's word. The black-box case therefore has the
+limit of the other such cases, 6 cycles instead of 2, and also requires the ledger's entry before any CA runs.

@@ -6,6 +6,9 @@ A model tester found it. At 1 Mbit/s, a commit of 400,000 ROA payloads went to a
 
 **Fix.** The [receiver's progress reports](slow-link-never-delivers-snapshot.md) postpone the hedge and the timeout, as the bytes of a response do. That entry has the tests and the cost.
 Every 30 s the upload still competes with a further replica, in case the slow link is the replica's. A competitor that is not twice as fast ends after 2 s.
-With a competitor at all times, the reload had not finished after 171 s, and with one for 30 s it took 171 s. It needs about 21 MB, not the 13 MB that the script estimates.
+With a competitor at all times, the reload had not finished after 171 s. With one for 30 s, or with these trials, it takes 171 s.
 
-**Not covered.** The commit is still one upload, and an emergency's commit waits for its end.
+The tester's script allowed 170 s for an estimated 13 MB. The reload sends 21 MB also at 10 Mbit/s, which takes 168 s at 1 Mbit/s, so
+[its replacement](../../knownissues/scripts/slow-uplink-roa-reload-blocks-ca) allows 210 s. The earlier code has published nothing by then.
+
+**Not covered.** The commit is still one upload, and an emergency's commit waits for its end: 85 s in that script.
