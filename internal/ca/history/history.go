@@ -216,11 +216,21 @@ func selectEarliestKnown(left, right time.Time) time.Time {
 // findKeyGaps follows each router's chain of activated keys, and returns the periods in which it is broken.
 func findKeyGaps(history api.KeyHistory, now time.Time) (gaps []api.HistoryGap) {
 	hasRollover, wasActivated := map[model.SKI]bool{}, map[model.SKI]bool{}
+	emergencyStarts := map[model.SKI]time.Time{}
 	for _, r := range history.Rollovers {
 		hasRollover[r.NewSKI] = true
+		for _, ski := range r.RevokedSKIs {
+			if r.Emergency {
+				emergencyStarts[ski] = r.StartedAt
+			}
+		}
 	}
 	for _, key := range history.Keys {
 		wasActivated[key.SKI] = !key.ActivatedAt.IsZero()
+		// An emergency that a takeover interrupts after its delivery replaces that key too, and names only the last one as its new key.
+		if startedAt := emergencyStarts[key.SKI]; !startedAt.IsZero() && key.ActivatedAt.After(startedAt) {
+			hasRollover[key.SKI] = true
+		}
 	}
 	lastActivatedAt := map[string]time.Time{}
 	for _, key := range history.Keys {

@@ -63,3 +63,20 @@ func TestMissingDataIsAGap(t *testing.T) {
 		assert.Contains(t, gaps[gapIndex].Reason, expected)
 	}
 }
+
+func TestKeyThatAnEmergencyHasActivatedAndRevokedIsNoGap(t *testing.T) {
+	newKey := func(id, previousID byte, second int64) api.Key {
+		return api.Key{
+			KeyID: model.KeyID{SKI: model.SKI{id}}, State: api.KeyRevoked,
+			KeyTimeline: api.KeyTimeline{ActivatedAt: time.Unix(second, 0), PreviousSKI: model.SKI{previousID}, First: previousID == 0},
+		}
+	}
+	for startSecond, expectedGapCount := range map[int64]int{15: 0, 25: 1} {
+		emergency := api.Rollover{Emergency: true, NewSKI: model.SKI{3}, RevokedSKIs: []model.SKI{{1}, {2}}}
+		emergency.StartedAt = time.Unix(startSecond, 0)
+		history := api.KeyHistory{
+			Keys: []api.Key{newKey(1, 0, 10), newKey(2, 1, 20), newKey(3, 2, 30)}, Rollovers: []api.Rollover{{NewSKI: model.SKI{1}}, emergency},
+		}
+		require.Len(t, findKeyGaps(history, time.Unix(40, 0)), expectedGapCount)
+	}
+}
