@@ -33,6 +33,8 @@ const (
 	FeatureRetainsRoutes Features = 0x80000
 	// FeatureRetiredKeys means that the router can tell a retired key from a revoked one, and so takes its routes signed.
 	FeatureRetiredKeys Features = 0x4000
+	// FeatureRelayOnly means that the router signs, and obeys FeatureRequiresBGPsec.
+	FeatureRelayOnly Features = 0x8000
 	// FeatureBatchSignatures means that the router verifies and forwards packed attestations that share a signature.
 	FeatureBatchSignatures Features = 0x10000
 	// FeatureRequiresBGPsec means that a relay session on which the router receives no BGPsec carries no route in either direction.

@@ -123,7 +123,7 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 	}
 	if r.config.BGPsec {
 		capabilities.Features |= bgp.FeatureBGPsecConfigured | bgp.FeaturePacked | bgp.FeatureBatchSignatures |
-			bgp.FeaturePathKeys | bgp.FeatureAbbreviatedKeys
+			bgp.FeaturePathKeys | bgp.FeatureAbbreviatedKeys | bgp.FeatureRelayOnly
 	}
 	if credentials := r.signing.credentials; r.config.BGPsec && credentials != nil {
 		capabilities.ReporterID = api.ComputeReporterID(credentials.Identity().ASN, credentials.Identity().Name)

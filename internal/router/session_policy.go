@@ -18,7 +18,7 @@ var errBGPsecRequired = &bgp.Notification{
 }
 
 // relayOnlyFeatures are those with which a session that lacks the required BGPsec stays up, so that it can relay the missing view.
-const relayOnlyFeatures = bgp.FeatureRelay | bgp.FeatureBGPsecConfigured
+const relayOnlyFeatures = bgp.FeatureRelay | bgp.FeatureRelayOnly
 
 // isRelayOnly reports whether session carries no routes, because one end requires BGPsec and one has no view yet.
 func isRelayOnly(session *bgp.Session) bool {

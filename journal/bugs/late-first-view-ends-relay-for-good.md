@@ -7,6 +7,6 @@ A model tester restarted a router that has only the relay while its peer was dow
 **Fix.** The requiring end sets the feature bit `0x20000`. A relay session between two signing routers stays up without BGPsec, carries no UPDATE, and restarts when the view arrives.
 Sending the table unsigned instead would replace the routes that the requiring peer retains with routes that it rejects.
 
-**Cost.** One feature bit. A requiring router of an earlier release still refuses the session.
+**Cost.** Two feature bits. With an earlier release at either end, the session is still refused.
 
 **Test.** `TestRequiredBGPsecDoesNotKeepALateViewFromTheRelay`.
