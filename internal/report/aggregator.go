@@ -70,6 +70,8 @@ type routerRecord struct {
 	hasForeignPeer bool
 	// foreignPeerHeldUntil keeps a hasForeignPeer from an earlier leader, which knew the sessions of the router's earlier processes.
 	foreignPeerHeldUntil time.Time
+	// foreignPeerPosition is that of the router's view when hasForeignPeer became true, or zero if that was before this leader.
+	foreignPeerPosition model.Position
 	// wasResponsive is the router's state in the latest snapshot.
 	wasResponsive bool
 	// memberSnapshotNumber is that of the latest snapshot in which it had roleMember.
@@ -161,6 +163,7 @@ func (a *Aggregator) SetExemptions(exemptions []Exemption) {
 func (a *Aggregator) InheritForeignPeers(reporterIDs []uint64) {
 	for _, record := range a.routers {
 		if _, isListed := slices.BinarySearch(reporterIDs, record.reporterID); isListed {
+			record.foreignPeerPosition = model.Position{}
 			record.hasForeignPeer, record.foreignPeerHeldUntil = true, a.startedAt.Add(a.cycle.SessionLinger())
 		}
 	}

@@ -126,7 +126,13 @@ func (e *gateEvaluation) appendIndexes(indexes []*routerIndex, covered scope) []
 		if awaitsSilent {
 			indexes = append(indexes, e.indexDormant(owner))
 		}
-		e.addRouters(&e.evidence.NonReporting, &e.evidence.NonReportingCount, owner.hiding, e.describeHidingRouter)
+		hiding := owner.hiding
+		if owner == e.allIslands {
+			hiding = slices.DeleteFunc(slices.Clone(hiding), func(v *vertex) bool {
+				return v.component != signer.component && e.hadKeyBeforeForeignPeer(v)
+			})
+		}
+		e.addRouters(&e.evidence.NonReporting, &e.evidence.NonReportingCount, hiding, e.describeHidingRouter)
 	}
 	if signer != nil && signer.role != roleMember && (isStage || !e.hasStopped(signer)) {
 		indexes = append(indexes, e.indexSigner(signer, !awaitsSilent))
@@ -135,6 +141,13 @@ func (e *gateEvaluation) appendIndexes(indexes []*routerIndex, covered scope) []
 		}
 	}
 	return indexes
+}
+
+// hadKeyBeforeForeignPeer reports whether v has gained its foreign peers since the publication. Of routers that start together,
+// those that report last would otherwise wait for the peers that have joined the first.
+func (e *gateEvaluation) hadKeyBeforeForeignPeer(v *vertex) bool {
+	position := v.record.foreignPeerPosition
+	return !v.isOverdue && position.Epoch == e.query.Position.Epoch && position.Serial >= e.query.Position.Serial
 }
 
 func (e *gateEvaluation) countNonReportingRouters() {

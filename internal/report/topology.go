@@ -212,6 +212,9 @@ func (t *topology) checkSite(v *vertex) {
 // checkForeignPeers updates hasForeignPeer. Only a responsive router can lose it, or gain it by the state of a peer.
 func (t *topology) checkForeignPeers(v *vertex) {
 	record := v.record
+	if !record.hasForeignPeer {
+		record.foreignPeerPosition = v.report.Position
+	}
 	if v.isResponsive && !t.now.Before(record.foreignPeerHeldUntil) {
 		record.hasForeignPeer = false
 	}

@@ -76,3 +76,16 @@ func TestKilledSignerWithoutBGPsecSessionsHoldsNoDrain(t *testing.T) {
 	evidence := f.EvaluateGate(64501, gate, f.now)
 	assert.Zero(t, evidence.BlockingRouterCount+evidence.NonReportingCount)
 }
+
+func TestOnlyAForeignPeerThatPrecedesTheKeyDelaysAStartingSigner(t *testing.T) {
+	f := newIslandFixture()
+	hasKey := func(report *api.RouterReport) { report.Position = testPosition }
+	f.sendChangedReport(func(report *api.RouterReport) { report.Details.HasPendingSessions = true }, "a")
+	f.sendReport("b", "foreign")
+	f.sendChangedReport(hasKey, "c", "foreign")
+	f.getStageEvidence()
+	f.sendChangedReport(hasKey, "b", "foreign")
+	assert.Equal(t, []string{"b"}, listNames(f.getStageEvidence().NonReporting))
+	f.sendChangedReport(hasKey, "c", "foreign", "a")
+	assert.Equal(t, []string{"b", "c"}, listNames(f.getStageEvidence().NonReporting), "c is known to be in the island")
+}

@@ -117,9 +117,7 @@ func (l *link) exchangeMissingKeys() {
 		current := r.views.getAppliedSnapshot()
 		named := current.listNamedKeys(l.peer.config.ASN)
 		if messages := append(fallback.AppendMissingKeys(nil, sent, named), endOfFirstList...); len(messages) > 0 {
-			if err := l.session.Write(messages); err != nil {
-				l.session.Close(err)
-			}
+			_ = l.session.Write(messages) // An error ends the session.
 		}
 		sent, endOfFirstList = named, nil
 		freshTime := current.getFreshTime()

@@ -74,9 +74,7 @@ func (p *peer) requestRefresh() {
 		}
 	}
 	p.logger.Info("requesting a route refresh: the peer does not replace its routes under a key that is being replaced")
-	if err := session.Write(messages); err != nil {
-		session.Close(err)
-	}
+	_ = session.Write(messages) // An error ends the session.
 }
 
 // findSkippedPeers returns the stalled peers whose routes do not hold the drain of probe.
