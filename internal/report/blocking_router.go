@@ -85,11 +85,18 @@ func (s *routerState) describeReport(query api.GateQuery, answer api.ProbeAnswer
 	positions := fmt.Sprintf("view is at epoch %d serial %d, expected epoch %d serial %d",
 		position.Epoch, position.Serial, query.Position.Epoch, query.Position.Serial)
 	backlog := fmt.Sprintf("%d routes are queued for peer %s", details.QueuedCount, details.SlowestPeer)
+	if details.QueuedCount == 1 {
+		backlog = "1 route is queued for peer " + details.SlowestPeer
+	}
+	dependence := fmt.Sprintf("%d routes depend on the old key", answer.RouteCount)
+	if answer.RouteCount == 1 {
+		dependence = "1 route depends on the old key"
+	}
 	switch {
 	case isDrain && answer.RouteCount > 0 && details.QueuedCount > 0:
-		return api.CauseDependent, fmt.Sprintf("%d routes depend on the old key, and %s", answer.RouteCount, backlog)
+		return api.CauseDependent, dependence + ", and " + backlog
 	case isDrain && answer.RouteCount > 0:
-		return api.CauseDependent, fmt.Sprintf("%d routes depend on the old key", answer.RouteCount)
+		return api.CauseDependent, dependence
 	case position == model.Position{}:
 		return api.CauseNoView, "has no view"
 	case !s.report.Fresh:

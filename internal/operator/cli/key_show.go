@@ -48,6 +48,12 @@ func showKey(command *cobra.Command, daemons *fleet.Fleet, arguments []string) e
 		for _, dependent := range key.Dependents[:min(len(key.Dependents), maxListedDependents)] {
 			output.addRow("  "+dependent.Router, fmt.Sprintf("AS%d", dependent.ASN), dependent.RouteCount)
 		}
+		if count := len(key.AcceptingRouters); count > 0 {
+			output.addLine("It is still accepted at %d of %d routers.", count, key.RouterCount)
+		}
+		for _, router := range key.AcceptingRouters[:min(len(key.AcceptingRouters), maxListedDependents)] {
+			output.addRow("  "+router.Router, fmt.Sprintf("AS%d", router.ASN))
+		}
 		if key.CountError != "" {
 			output.addLine("That count is incomplete: %s", multiline(key.CountError))
 		}

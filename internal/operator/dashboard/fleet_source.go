@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/fleet"
@@ -146,6 +147,13 @@ func (s *FleetSource) fetchNode(ctx context.Context, endpoint *fleet.Endpoint, p
 		node.Keys, node.History = fetchKeys(ctx, endpoint, previous)
 	} else if answer.Identity.Role == identity.RoleRouter {
 		node.Router, node.Peers, _ = fetchRouter(ctx, endpoint)
+	}
+	// A view that is older than a revocation can be fresh, and can have got the revocation separately.
+	if viewReadAt := node.computeViewReadTime(); !viewReadAt.IsZero() && node.Router.BGPsec {
+		node.HasMissedRevocation = slices.ContainsFunc(s.ledger.listRevokedSince(viewReadAt), func(key ledger.Key) bool {
+			usage, _ := endpoint.FetchKeyUsage(ctx, key.SKI) // The next report repeats a failed query.
+			return slices.Contains(usage.ASNs, key.ASN)
+		})
 	}
 	for _, peer := range node.Peers {
 		if isEstablished(peer) {

@@ -2,14 +2,20 @@ package dashboard
 
 import (
 	"context"
+	"fmt"
 	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/health"
 )
 
@@ -19,7 +25,7 @@ type orderSource struct {
 }
 
 func (s *orderSource) CollectLedger(context.Context) health.LedgerReport {
-	return health.LedgerReport{Order: &s.order}
+	return health.LedgerReport{Orders: []api.OrderProgress{s.order}}
 }
 
 func TestBrowserShowsAnOrderWithItsManualMembersFirst(t *testing.T) {
@@ -41,5 +47,39 @@ func TestBrowserShowsAnOrderWithItsManualMembersFirst(t *testing.T) {
 	page.expectText("#order-panel:not([hidden])", "2 of 5,000 keys left. The repository revokes them in")
 	page.expectText("#order tbody tr", "AS2401replacing22switch its external routers: edge")
 	page.expectCount("#order tbody tr", 200)
-	page.expectText("#alarms", "1 members must act by hand")
+	page.expectText("#alarms", "1 member must act by hand")
+}
+
+func startOrder(t *testing.T, m *inventory.Inventory, member string) (selector string) {
+	var progress api.OrderProgress
+	labtest.RunJSON(t, &progress, "rollover", "start", "--all", "--emergency", "--as-federation", "--member", member, "--deadline", "1h",
+		"--lab", m.Directory)
+	return fmt.Sprintf(`#order-panel:not([hidden]) [data-key="%s"]`, progress.ID)
+}
+
+func TestBrowserShowsEachOrderWithKeysLeftAlsoWithoutAQuorum(t *testing.T) {
+	m, page := startLabAndBrowser(t)
+	client := supervisor.NewClient(m)
+	require.NoError(t, client.KillNodes(t.Context(), m.FindNode("ca:64500"), m.FindNode("ca:64501")))
+	first, second := startOrder(t, m, "64500"), startOrder(t, m, "64501")
+	page.openDashboard("", "--lab", m.Directory)
+	page.expectText(first, "AS64500waiting")
+	page.expectText(second, "AS64501waiting")
+
+	require.NoError(t, client.KillNodes(t.Context(), m.ListNodes(identity.RoleRepo)...))
+	page.expectText("#order .omission", "This is the state of")
+	page.expectText(first, "AS64500waiting")
+	page.expectText(second, "AS64501waiting")
+}
+
+func TestBrowserShowsAnOrderUntilItsMembersAreDone(t *testing.T) {
+	finished := api.MemberProgress{ASN: 1, State: api.MemberDone}
+	purging := api.MemberProgress{ASN: 2, State: api.MemberPurging, ManualCause: api.ManualStoppedCA}
+	source := &orderSource{staticSource{nodes: generateFederation()}, api.OrderProgress{
+		Order: ledger.Order{ID: "o"}, KeyCounts: api.KeyCounts{KeyCount: 4}, Progress: []api.MemberProgress{finished, purging},
+	}}
+	page := startBrowser(t)
+	page.openSource(source, "")
+	page.expectText("#order-panel:not([hidden])", "Order o: Every key is revoked, and routers have yet to confirm that.")
+	page.expectText("#order tbody tr", "AS2purging00start or restore its CA")
 }

@@ -83,7 +83,9 @@ func (s *server) getSnapshot(request *http.Request) (*snapshot, error) {
 	if err := request.Context().Err(); err != nil {
 		return nil, err // A cancelled collection would show other viewers false outages.
 	}
-	s.latest = buildSnapshot(nodes, <-ledgerReport)
+	current := buildSnapshot(nodes, <-ledgerReport)
+	current.retainPreviousValues(s.latest)
+	s.latest = current
 	s.expiry = s.latest.Time.Add(snapshotLifetime)
 	return s.latest, nil
 }

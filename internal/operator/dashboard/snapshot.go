@@ -28,10 +28,20 @@ type Node struct {
 	History          []api.Rollover       `json:"-"`
 	// Lease comes from a member's CA.
 	Lease api.LeaseStatus `json:"-"`
-	// HasMissedRevocation means that the router's view is stale, and older than the revocation of a compromised key.
+	// ViewReadAt is when the last view that the router has reported was read from the repository, or zero if it has reported none.
+	ViewReadAt time.Time `json:"view_read_at,omitzero"`
+	// HasMissedRevocation means that the router's view has a compromised key, or is stale and older than the revocation of one.
 	HasMissedRevocation bool `json:"missed_revocation,omitempty"`
 	// SignsWithRevokedKey means that the ledger had revoked the router's signing key before the report.
 	SignsWithRevokedKey bool `json:"signs_with_revoked_key,omitempty"`
+}
+
+// computeViewReadTime returns zero unless the node is a router that has answered and has a view.
+func (n *Node) computeViewReadTime() time.Time {
+	if n.Router == nil || n.Router.View.State == "expired" && n.Router.View.AgeSeconds == 0 {
+		return time.Time{}
+	}
+	return n.QueriedAt.Add(-time.Duration(n.Router.View.AgeSeconds * float64(time.Second)))
 }
 
 type snapshot struct {
@@ -40,6 +50,8 @@ type snapshot struct {
 	Nodes    []Node              `json:"nodes"`
 	Topology topology            `json:"topology"`
 	Ledger   health.LedgerReport `json:"ledger"`
+	// Orders is from the last read of the ledger that succeeded.
+	Orders []api.OrderProgress `json:"orders,omitempty"`
 	// History holds the latest finished rollovers of all networks, the latest first.
 	History []finishedRollover `json:"history"`
 	// UnreportedMembers lists the members for which no CA gives rollovers.
@@ -61,7 +73,7 @@ type unreportedMember struct {
 func buildSnapshot(nodes []Node, ledgerReport health.LedgerReport) *snapshot {
 	nodes = removeOutdatedKeys(nodes, ledgerReport)
 	result := &snapshot{
-		Time: time.Now(), Topology: buildTopology(nodes), Ledger: ledgerReport, Nodes: nodes,
+		Time: time.Now(), Topology: buildTopology(nodes), Ledger: ledgerReport, Nodes: nodes, Orders: ledgerReport.Orders,
 		UnreportedMembers: listUnreportedMembers(nodes, ledgerReport),
 	}
 	var reports []health.Report
@@ -73,7 +85,8 @@ func buildSnapshot(nodes []Node, ledgerReport health.LedgerReport) *snapshot {
 			revokedAt, isRevoked := ledgerReport.RevocationTimes[node.Router.SigningSKI]
 			result.Nodes[index].SignsWithRevokedKey = isRevoked && revokedAt.Before(node.QueriedAt)
 			view := node.Router.View
-			result.Nodes[index].HasMissedRevocation = node.Router.BGPsec && view.State != "fresh" &&
+			result.Nodes[index].ViewReadAt = node.computeViewReadTime()
+			result.Nodes[index].HasMissedRevocation = node.HasMissedRevocation || node.Router.BGPsec && view.State != "fresh" &&
 				view.AgeSeconds > max(0, node.QueriedAt.Sub(ledgerReport.LatestCompromiseAt).Seconds())
 		}
 	}
@@ -84,6 +97,21 @@ func buildSnapshot(nodes []Node, ledgerReport health.LedgerReport) *snapshot {
 	result.History = rollovers[:min(len(rollovers), maxHistoryCount)]
 	result.Verdict = health.ComputeVerdict(reports, ledgerReport)
 	return result
+}
+
+// retainPreviousValues copies from previous, which may be nil, what a failure has kept out of s.
+func (s *snapshot) retainPreviousValues(previous *snapshot) {
+	if previous == nil {
+		return
+	}
+	if s.Ledger.Error != "" {
+		s.Orders = previous.Orders
+	}
+	for index := range min(len(s.Nodes), len(previous.Nodes)) {
+		if node := &s.Nodes[index]; node.ViewReadAt.IsZero() && node.Identity == previous.Nodes[index].Identity {
+			node.ViewReadAt = previous.Nodes[index].ViewReadAt
+		}
+	}
 }
 
 // removeOutdatedKeys returns a copy of nodes without the keys of a superseded CA, and without those on which a CA

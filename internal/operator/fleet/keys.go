@@ -14,6 +14,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -45,11 +46,13 @@ type KeyDetail struct {
 	DependentRouteCount int            `json:"dependent_route_count"`
 	RouterCount         int            `json:"router_count"`
 	Dependents          []KeyDependent `json:"dependents"`
-	// CountError says why DependentRouteCount is incomplete.
+	// AcceptingRouters lists, for a key whose revocation is not a scheduled one, the routers whose views still have it.
+	AcceptingRouters []KeyDependent `json:"accepting_routers,omitempty"`
+	// CountError says why DependentRouteCount and AcceptingRouters are incomplete.
 	CountError string `json:"count_error,omitempty"`
 }
 
-// KeyDependent is a router with routes that depend on a key.
+// KeyDependent is a router, with the number of its routes that depend on a key.
 type KeyDependent struct {
 	ASN        uint32 `json:"asn"`
 	Router     string `json:"router"`
@@ -164,8 +167,15 @@ func NormalizeSKI(text string) string {
 	return strings.ToLower(strings.ReplaceAll(strings.TrimSpace(text), ":", ""))
 }
 
+// FetchKeyUsage asks a router about the key ski.
+func (e *Endpoint) FetchKeyUsage(ctx context.Context, ski model.SKI) (usage api.KeyUsage, err error) {
+	err = e.Get(ctx, api.PathKeyUsage+"?ski="+ski.String(), &usage)
+	return usage, err
+}
+
 func (f *Fleet) countDependents(ctx context.Context, detail *KeyDetail) {
-	results := make([][]KeyDependent, len(f.Endpoints))
+	isCompromised := (detail.State == api.KeyRevoking || detail.State == api.KeyRevoked) && detail.Cause != ledger.CauseScheduled
+	results, accepting := make([][]KeyDependent, len(f.Endpoints)), make([][]KeyDependent, len(f.Endpoints))
 	failures := make([]error, len(f.Endpoints))
 	f.VisitEndpoints(func(index int, endpoint *Endpoint) {
 		ctx, cancel := context.WithTimeout(ctx, usageTimeout)
@@ -173,9 +183,12 @@ func (f *Fleet) countDependents(ctx context.Context, detail *KeyDetail) {
 		node, err := endpoint.resolveIdentity(ctx)
 		if err == nil && node.Role == identity.RoleRouter {
 			var usage api.KeyUsage
-			err = endpoint.Get(ctx, api.PathKeyUsage+"?ski="+detail.SKI.String(), &usage)
+			usage, err = endpoint.FetchKeyUsage(ctx, detail.SKI)
 			if err == nil {
 				results[index] = []KeyDependent{{node.ASN, node.Name, usage.DependentRouteCount}}
+			}
+			if isCompromised && slices.Contains(usage.ASNs, detail.ASN) {
+				accepting[index] = results[index]
 			}
 		}
 		if role := endpoint.GetIdentity().Role; role == "" || role == identity.RoleRouter {
@@ -189,7 +202,7 @@ func (f *Fleet) countDependents(ctx context.Context, detail *KeyDetail) {
 	} else if len(dependents) == 0 {
 		detail.CountError = "there is no router in " + f.source
 	}
-	detail.RouterCount = len(dependents)
+	detail.RouterCount, detail.AcceptingRouters = len(dependents), slices.Concat(accepting...)
 	detail.Dependents = slices.DeleteFunc(dependents, func(dependent KeyDependent) bool { return dependent.RouteCount == 0 })
 	slices.SortStableFunc(detail.Dependents,
 		func(first, second KeyDependent) int { return cmp.Compare(second.RouteCount, first.RouteCount) })

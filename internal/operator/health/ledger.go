@@ -33,8 +33,8 @@ type LedgerReport struct {
 	NotListed bool   `json:"not_listed,omitempty"`
 	// Keys has one element per enrolled router. Its limit is the federation's.
 	Keys []KeyStatus `json:"keys,omitempty"`
-	// Order is the latest federation-wide emergency that has a key left, or nil.
-	Order *api.OrderProgress `json:"order,omitempty"`
+	// Orders has those orders of "rollover status --all" in which a member is not done.
+	Orders []api.OrderProgress `json:"-"`
 	// Time is the repository's clock at the read.
 	Time time.Time `json:"-"`
 	// RevocationTimes and FinishedEmergencies, which is by member, cover the last key lifetime.
@@ -42,6 +42,8 @@ type LedgerReport struct {
 	FinishedEmergencies map[uint32][]api.Rollover `json:"-"`
 	// LatestCompromiseAt is the time of the latest revocation of a compromised key or of a member.
 	LatestCompromiseAt time.Time `json:"-"`
+	// CompromisedKeys covers the last key lifetime too, the latest revocation first.
+	CompromisedKeys []ledger.Key `json:"-"`
 }
 
 // KeyStatus is the key state of one router.
@@ -60,14 +62,24 @@ func FetchLedgerReport(ctx context.Context, daemons *fleet.Fleet) LedgerReport {
 		return LedgerReport{Error: err.Error(), NotListed: errors.Is(err, fleet.ErrNoRepository)}
 	}
 	report := NewLedgerReport(summary)
-	if count := len(summary.PendingOrders); count > 0 {
-		order, err := daemons.FetchOrderProgress(ctx, summary.PendingOrders[count-1].ID)
+	isUnfinished := func(emergency ledger.Emergency) bool { return emergency.IsOrdered() && !emergency.Finish.IsSet() }
+	if len(summary.PendingOrders) > 0 || slices.ContainsFunc(summary.Emergencies, isUnfinished) {
+		latest, err := daemons.FetchOrderProgress(ctx, "")
 		if err != nil {
 			return LedgerReport{Error: err.Error()}
 		}
-		report.Order = &order
+		report.Orders = listUnfinishedOrders(latest)
 	}
 	return report
+}
+
+func listUnfinishedOrders(latest api.OrderProgress) []api.OrderProgress {
+	earlier := latest.EarlierUnfinished
+	if !slices.ContainsFunc(latest.Progress, func(member api.MemberProgress) bool { return member.State != api.MemberDone }) {
+		return earlier
+	}
+	latest.EarlierUnfinished = nil
+	return append([]api.OrderProgress{latest}, earlier...)
 }
 
 // NewLedgerReport converts summary.
@@ -108,7 +120,11 @@ func NewLedgerReport(summary ledger.Summary) LedgerReport {
 		if key.Cause == ledger.CauseEmergency || key.Cause == ledger.CauseFederation {
 			report.LatestCompromiseAt = clock.SelectLater(report.LatestCompromiseAt, key.Revocation.At)
 		}
+		if key.IsRevoked() && key.Cause != ledger.CauseScheduled {
+			report.CompromisedKeys = append(report.CompromisedKeys, key)
+		}
 	}
+	slices.SortFunc(report.CompromisedKeys, func(left, right ledger.Key) int { return right.Revocation.At.Compare(left.Revocation.At) })
 	for _, router := range summary.Routers {
 		if router.Decommission.IsSet() || !members[router.Member].IsCertified() {
 			continue
@@ -152,10 +168,11 @@ func (r LedgerReport) listAlarms(reports []Report) (alarms []daemon.Alarm) {
 	if r.Error != "" && !r.NotListed {
 		return []daemon.Alarm{{Code: alarmLedgerUnavailable, Severity: daemon.SeverityWarning, Text: r.Error}}
 	}
-	if order := r.Order; order != nil && order.RemainingKeyCount > 0 {
+	if index := slices.IndexFunc(r.Orders, func(order api.OrderProgress) bool { return order.RemainingKeyCount > 0 }); index >= 0 {
+		order := &r.Orders[index]
 		alarms = append(alarms, daemon.Alarm{Code: alarmLedgerOrder, Severity: daemon.SeverityCritical, Text: fmt.Sprintf(
-			"a federation-wide emergency has %d keys left until %s, and %d members must act by hand; see 'pathseal rollover status --all'",
-			order.RemainingKeyCount, order.Deadline.Format(time.RFC3339), len(order.ListManualMembers()))})
+			"a federation-wide emergency has %s left until %s, and %s must act by hand; see 'pathseal rollover status --all'",
+			formatCount(order.RemainingKeyCount, "key"), order.Deadline.Format(time.RFC3339), formatCount(len(order.ListManualMembers()), "member"))})
 	}
 	addAlarm := func(code string, severity daemon.Severity, text string, isRaised func(KeyStatus) bool) {
 		var names []string

@@ -8,7 +8,7 @@ import { createRolloverOmissions } from "./omissions.js";
 import { bindQueryForm } from "./poller.js";
 
 const pollIntervalMs = 3000;
-const titles = ["Router", "Result", "Started (UTC)", "Kind", "Old key", "New key", "Revoked (UTC)", "Took"];
+const titles = ["Router", "Result", "Started (UTC)", "Kind", "Old key", "Revoked (UTC)", "New key", "Took"];
 const switchResults = {
   unsigned: "the router sends routes unsigned until its view has the new key",
   timeout: "the router had not switched at the deadline",
@@ -26,6 +26,11 @@ const drainResults = {
 
 // hasCaughtUp reports whether a router that did not confirm the revocation of rollover has since read a later view.
 let hasCaughtUp = () => false;
+// maySignWithOldKey reports whether the router of rollover, which was not told to stop, is not known to have stopped since.
+let maySignWithOldKey = () => true;
+
+// A rollover that replaces a key that another request has revoked has it only in revoked_skis.
+const listOldKeys = (rollover) => [...new Set([rollover.old_ski, ...rollover.revoked_skis ?? []])].filter(isSKI);
 
 const formatRouters = (routers, count, maxCount) =>
   formatList((routers ?? []).map(({ asn, router }) => formatRouterName(asn, router)), count, maxCount);
@@ -50,13 +55,15 @@ function createRisk(text, completeText = text) {
 function createResult(rollover) {
   const isDone = rollover.phase === "done";
   const isFromLedger = isDone && !rollover.finished_at;
+  const isSignerAtRisk = rollover.signer_not_stopped && maySignWithOldKey(rollover);
   const risks = [
-    rollover.signer_not_stopped && createRisk(`${rollover.router} was not told to stop, and may still sign with the old key`),
+    isSignerAtRisk && createRisk(`${rollover.router} was not told to stop, and may still sign with the old key`),
     isDone && createRisk(describeUnconfirmed(rollover), describeUnconfirmed(rollover, Infinity)),
   ].filter(Boolean);
   const facts = [
     isFromLedger && "only its CA knows which routers confirmed it",
     switchResults[rollover.switch_result],
+    rollover.signer_not_stopped && !isSignerAtRisk && `${rollover.router} stopped signing with the old key late`,
     rollover.drain_result !== "complete" ? drainResults[rollover.drain_result]
       : rollover.resign_seconds > 0 ? `re-signed in ${formatSeconds(rollover.resign_seconds)}` : "no re-sign",
     isDone && rollover.holdout_count && !describeUnconfirmed(rollover)
@@ -76,14 +83,22 @@ export function createHistoryTable(rollovers) {
       createElement("b", {}, formatRouterName(rollover.member, rollover.router)), createResult(rollover), formatTime(rollover.started_at),
       [createBadge(rollover.emergency ? "emergency" : isSKI(rollover.old_ski) ? "scheduled" : "new key"),
         createElement("small", {}, ` ${rollover.actor}`)],
-      createSKI(rollover.old_ski), createSKI(rollover.new_ski),
-      (rollover.revoked_skis || isSKI(rollover.old_ski)) && formatTime(rollover.revocation_acknowledged_at),
+      listOldKeys(rollover).map((ski) => createElement("div", {}, createSKI(ski))),
+      listOldKeys(rollover).length > 0 && formatTime(rollover.revocation_acknowledged_at), createSKI(rollover.new_ski),
       formatSeconds(rollover.total_seconds))));
 }
 
 export function renderHistory(model) {
-  const viewAges = new Map(model.signers.map(({ asn, name, status }) => [`${asn}/${name}`, status.view.age_seconds]));
-  hasCaughtUp = ({ asn, router }, rollover) => viewAges.get(`${asn}/${router}`) < model.getAge(rollover.revocation_acknowledged_at);
+  const viewReadTimes = new Map(model.routers.map(({ asn, name, view_read_at: readAt }) => [`${asn}/${name}`, Date.parse(readAt)]));
+  hasCaughtUp = ({ asn, router }, rollover) => viewReadTimes.get(`${asn}/${router}`) > Date.parse(rollover.revocation_acknowledged_at);
+  const routersByName = Map.groupBy([...model.routers, ...model.unlistedRouters], ({ name }) => name);
+  maySignWithOldKey = (rollover) => {
+    const routers = (routersByName.get(rollover.router) ?? []).filter(({ asn, networkASN, key }) =>
+      !rollover.member || [asn, networkASN, key?.member].includes(rollover.member));
+    const oldKeys = listOldKeys(rollover);
+    return routers.length === 0 || routers.some(({ status, key }) =>
+      status ? oldKeys.includes(status.signing_ski) : !key || oldKeys.includes(key.revoked_signing_ski));
+  };
   setContent("history", createRolloverOmissions(model), createHistoryTable(model.history));
 }
 

@@ -2,6 +2,7 @@
 
 import { createBadge, createElement, createNote, formatCount, formatList, formatNumber, formatTime } from "./dom.js";
 import { createHistoryTable, describeUnconfirmed } from "./history.js";
+import { formatRouterName } from "./names.js";
 import { bindQueryForm } from "./poller.js";
 
 // Each query for a key's usage asks every router.
@@ -38,8 +39,11 @@ function createKeyDetail(key) {
 function createKeyUsage(key) {
   const { dependents, dependent_route_count: routeCount, router_count: routerCount } = key;
   const isMisused = isRevoked(key) && routeCount > 0;
+  const acceptingNames = (key.accepting_routers ?? []).map(({ asn, router }) => formatRouterName(asn, router));
   const formatErrors = (text) => formatList(text.split("\n"), undefined, 3);
   return [
+    acceptingNames.length > 0 && createNote(
+      `This revoked key is still accepted by ${formatList(acceptingNames, undefined, maxDependentCount)}.`, "accepted error"),
     createElement("p", {}, isMisused && [createBadge("key still in use"), " "],
       `${formatCount(routeCount, "dependent route")} at ${formatNumber(dependents.length)} of ${formatCount(routerCount, "router")}.`),
     createElement("div", { class: "facts dependents" }, dependents.slice(0, maxDependentCount).map((dependent) =>

@@ -7,8 +7,8 @@ import { renderIslands } from "./islands.js";
 import { updateKeySigners } from "./key-search.js";
 import { renderRouterNames } from "./looking-glass.js";
 import { setRouters } from "./names.js";
-import { renderOrder } from "./order.js";
-import { showLinkedPanel, startPolling } from "./poller.js";
+import { renderOrders } from "./order.js";
+import { renderQueryResults, showLinkedPanel, startPolling } from "./poller.js";
 import { renderRollovers } from "./rollovers.js";
 import { renderRouters } from "./routers.js";
 import { renderAlarms, renderTotals, renderVerdict, setVerdict } from "./summary.js";
@@ -42,7 +42,7 @@ function findRevocationAges(rollovers, getAge) {
     (rollover.holdouts ?? []).map(({ asn, router }) => [`${asn}/${router}`, getAge(rollover.revocation_acknowledged_at)])));
 }
 
-function buildModel({ time, verdict, nodes, topology, history, ledger, unreported_members: unreportedMembers = [] }) {
+function buildModel({ time, verdict, nodes, topology, history, ledger, orders = [], unreported_members: unreportedMembers = [] }) {
   const getAge = (timestamp) => (Date.parse(time) - Date.parse(timestamp)) / 1000;
   const keys = joinKeys(ledger, nodes, getAge);
   const revocationAges = findRevocationAges([...[...keys.values()].flatMap((key) => key.current ?? []), ...history], getAge);
@@ -64,23 +64,25 @@ function buildModel({ time, verdict, nodes, topology, history, ledger, unreporte
   const signers = routers.filter((router) => router.status?.bgpsec);
   return {
     getAge, verdict, nodes, routers, unlistedRouters, signers, topology, history, islandIndexes, ledger, unreportedMembers,
-    keys: [...keys.values()],
+    orders, keys: [...keys.values()],
   };
 }
 
 function showSnapshot(snapshot) {
   const model = buildModel(snapshot);
   setRouters([...model.routers, ...model.unlistedRouters]);
-  for (const render of [renderVerdict, renderTotals, renderAlarms, renderOrder, renderRollovers, renderHistory, renderKeyAges,
+  for (const render of [renderVerdict, renderTotals, renderAlarms, renderOrders, renderRollovers, renderHistory, renderKeyAges,
     renderViewAges, renderIslands, renderRouterNames, renderRouters, updateKeySigners]) {
     render(model);
   }
+  renderQueryResults();
   setContent("connection", `Updated ${formatTime(snapshot.time).slice(11)} UTC`);
   document.body.className = model.routers.length > 0 ? "" : "no-routers";
   showLinkedPanel();
 }
 
 function showFailure(reason) {
+  renderQueryResults();
   setVerdict("error", "Unknown", `The figures below are out of date: ${reason}`);
   document.body.classList.add("disconnected");
 }

@@ -1,6 +1,6 @@
-// The federation-wide emergency while it has keys left: one row per member.
+// The unfinished federation-wide emergencies, each with one row per member.
 
-import { createBadge, createElement, createNote, createRow, formatCount, formatNumber, formatSeconds, getElement,
+import { createBadge, createElement, createNote, createRow, formatCount, formatNumber, formatSeconds, formatTime, getElement,
   setContent } from "./dom.js";
 
 const maxRowCount = 200;
@@ -11,7 +11,7 @@ const manualActions = {
   external_router: "switch its external routers",
 };
 
-const rankMember = (member) => member.manual_cause ? 0 : member.remaining_key_count > 0 ? 1 : 2;
+const rankMember = (member) => member.manual_cause ? 0 : member.remaining_key_count > 0 ? 1 : member.state !== "done" ? 2 : 3;
 
 function createMemberRow(member) {
   const action = manualActions[member.manual_cause];
@@ -21,18 +21,30 @@ function createMemberRow(member) {
     action ? createElement("span", { class: "error" }, action + routers) : member.ca_unknown && "its CA may have stopped");
 }
 
-export function renderOrder({ ledger: { order }, getAge }) {
-  getElement("order-panel").hidden = !order;
-  if (!order) return;
+function describeRemainingKeys(order, getAge) {
+  if (order.remaining_key_count === 0) return ["Every key is revoked, and routers have yet to confirm that.", "warning"];
   const secondsLeft = -getAge(order.deadline);
+  const counts = `${formatNumber(order.remaining_key_count)} of ${formatCount(order.key_count, "key")} left.`;
+  return secondsLeft > 0 ? [`${counts} The repository revokes them in ${formatSeconds(secondsLeft)}.`, "warning"]
+    : [`${counts} The deadline has passed.`, "error"];
+}
+
+function createOrder(order, getAge) {
+  const [text, style] = describeRemainingKeys(order, getAge);
   const members = order.progress.toSorted((left, right) => rankMember(left) - rankMember(right));
   const columns = ["Member", "State", "Keys", "Left", "Must act by hand"].map((name) => createElement("th", {}, name));
-  setContent("order",
-    createNote(`${formatNumber(order.remaining_key_count)} of ${formatCount(order.key_count, "key")} left. ` +
-      (secondsLeft > 0 ? `The repository revokes them in ${formatSeconds(secondsLeft)}. ` : "The deadline has passed. ") +
-      (order.request.reason ?? ""), secondsLeft > 0 ? "warning" : "error"),
+  return createElement("div", { class: "order", "data-key": order.id },
+    createNote(`Order ${order.id}: ${text} ${order.request.reason ?? ""}`, style),
     createElement("progress", { max: order.key_count, value: order.key_count - order.remaining_key_count, "aria-label": "Revoked keys" }),
     createElement("table", {}, createElement("thead", {}, createElement("tr", {}, columns)),
       createElement("tbody", {}, members.slice(0, maxRowCount).map(createMemberRow))),
     members.length > maxRowCount && createNote(`and ${formatNumber(members.length - maxRowCount)} more`));
+}
+
+export function renderOrders({ orders, ledger, keys, getAge }) {
+  const isLedgerMissing = ledger.error && (orders.length > 0 || keys.some((key) => key.current?.order));
+  getElement("order-panel").hidden = orders.length === 0 && !isLedgerMissing;
+  const subject = orders.length > 0 ? `This is the state of ${formatTime(orders[0].time)} UTC` : "An order is in progress";
+  setContent("order", isLedgerMissing && createNote(`${subject}; ${ledger.error}.`, "omission error"),
+    orders.map((order) => createOrder(order, getAge)));
 }

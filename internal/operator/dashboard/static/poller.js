@@ -66,6 +66,16 @@ export function startPolling(url, showResult, showFailure, intervalMs = pollInte
   return () => controller.abort();
 }
 
+// queryRenderers has a function for each query's last result. A result is interpreted with the snapshot, so it waits for the first.
+const queryRenderers = new Map();
+let isSnapshotAwaited = true;
+
+// renderQueryResults must be called after each query for the snapshot.
+export function renderQueryResults() {
+  isSnapshotAwaited = false;
+  for (const render of queryRenderers.values()) render();
+}
+
 // bindQueryForm keeps the element resultID current for the values that were last submitted in the
 // form formID. They are also put in the page's URL, so that a result can be linked to.
 export function bindQueryForm(formID, resultID, path, createContent, intervalMs) {
@@ -74,6 +84,7 @@ export function bindQueryForm(formID, resultID, path, createContent, intervalMs)
   let stopPolling;
   function startQuery() {
     stopPolling?.();
+    queryRenderers.delete(resultID);
     const query = new URLSearchParams(inputs.map((input) => [input.name, input.value.trim()]));
     const isComplete = ![...query.values()].includes("");
     query.forEach((value, name) => setPageParameter(name, isComplete && value));
@@ -84,8 +95,15 @@ export function bindQueryForm(formID, resultID, path, createContent, intervalMs)
       showLinkedPanel();
     };
     showContent(createNote("Loading…"));
-    stopPolling = startPolling(`${path}?${query}`, (result) => showContent(createContent(result, query)),
-      (reason) => showContent(createNote(reason, "failure error")), intervalMs);
+    const showResult = (result) => {
+      queryRenderers.set(resultID, () => showContent(createContent(result, query)));
+      if (!isSnapshotAwaited) queryRenderers.get(resultID)();
+    };
+    const showFailure = (reason) => {
+      queryRenderers.delete(resultID);
+      showContent(createNote(reason, "failure error"));
+    };
+    stopPolling = startPolling(`${path}?${query}`, showResult, showFailure, intervalMs);
   }
   form.addEventListener("submit", (event) => {
     event.preventDefault();

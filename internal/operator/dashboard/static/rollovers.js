@@ -7,9 +7,13 @@ import { createRolloverOmissions } from "./omissions.js";
 const phases = ["publish", "stage", "switch", "drain", "revoke", "purge"];
 const maxRowCount = 100;
 
+// A router that has routes under the old key, or has not answered yet, usually waits for a router with another cause.
+const rankRouter = ({ cause }) => ["dependent", "no_answer"].includes(cause) ? 2 : cause === "slow_session" ? 1 : 0;
+
 // createRouterList names the first routers with their cause, and opens to show all that the CA names.
-function createRouterList(label, routers, count, getAge) {
-  if (!routers) return null;
+function createRouterList(label, named, count, getAge) {
+  if (!named) return null;
+  const routers = named.toSorted((left, right) => rankRouter(left) - rankRouter(right));
   const names = formatList(routers.map(({ asn, router, reason }) => `${formatRouterName(asn, router)} (${reason})`), count, 2);
   return createElement("details", { "data-key": label }, createElement("summary", { class: "warning" }, `${label} ${names}`),
     routers.map(({ router, asn, reason, next_step: nextStep, wait_ends_at: waitEndsAt }) => createElement("div", {},

@@ -66,6 +66,8 @@ const collator = new Intl.Collator("en", { numeric: true });
 function matchesFilter(router, filter) {
   if (filterLabels.includes(filter)) return router.labels.includes(filter);
   const digits = filter.replaceAll(":", "");
+  const [, asn, name] = filter.match(/^as(\d+)\/(.*)$/) ?? [];
+  if (asn) return router.labels.includes(`as${asn}`) && (name === "" || router.name.toLowerCase() === name);
   return router.labels.includes(filter) || router.name.toLowerCase().includes(filter)
     || digits.length >= minSKIDigits && [router.status?.signing_ski, router.key?.active_ski,
       router.key?.standby_ski].some((ski) => ski?.startsWith(digits));
