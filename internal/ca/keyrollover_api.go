@@ -1,13 +1,16 @@
 package ca
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/succession"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -28,6 +31,11 @@ func (k *keyRollover) handleRequest(request *http.Request, input api.CARolloverR
 	if seconds := input.StagingSeconds; seconds != nil && (*seconds < 0 || *seconds > maxStagingPeriod.Seconds()) {
 		return api.CARollover{}, httpapi.Errorf(http.StatusBadRequest, "the staging period of %g s is not between 0 and %s", *seconds,
 			maxStagingPeriod)
+	}
+	if err := ledger.ValidateReason(input.Reason); err != nil {
+		return api.CARollover{}, httpapi.Errorf(http.StatusBadRequest, "%w", err)
+	} else if k.anchor != nil && input.Justification != (api.Justification{}) {
+		return api.CARollover{}, httpapi.Errorf(http.StatusBadRequest, "only the rollover of a member's CA takes a reason and a suspicion")
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), AcknowledgementTimeout)
 	defer cancel()
@@ -77,6 +85,8 @@ func (k *keyRollover) applyRequest(state keyState, input api.CARolloverRequest, 
 	if input.StagingSeconds != nil {
 		record.StagingSeconds = *input.StagingSeconds
 	}
+	record.Reason = cmp.Or(record.Reason, input.Reason)
+	record.SuspectedAt = clock.SelectEarliestSet(record.SuspectedAt, clock.NormalizeTime(input.SuspectedAt))
 	return record, err
 }
 

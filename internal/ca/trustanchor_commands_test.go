@@ -32,7 +32,7 @@ func (c anchorCommands) RenewMember(request []byte, asn uint32) ([]byte, error) 
 }
 
 func (c anchorCommands) RevokeMember(asn uint32) error {
-	return c.QueueRevocation(c.projectState(), asn)
+	return c.QueueRevocation(c.projectState(), asn, api.Justification{})
 }
 
 func (c anchorCommands) ListMembers() ([]api.Member, error) {

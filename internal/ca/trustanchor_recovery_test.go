@@ -149,7 +149,7 @@ func (f *fixture) admitMember(federation *enrolment.Federation, asn uint32) enro
 }
 
 func (f *fixture) revokeMember(federation *enrolment.Federation, asn uint32, timeout time.Duration) (isConfirmed bool) {
-	require.NoError(f.t, federation.RevokeMember(f.t.Context(), asn))
+	require.NoError(f.t, federation.RevokeMember(f.t.Context(), asn, api.Justification{}))
 	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
 	defer cancel()
 	return federation.WaitForRevocation(ctx, asn)
@@ -178,7 +178,7 @@ func TestRevocationWithReplacedTLSRootStaysPending(t *testing.T) {
 	client := f.newAnchorClient()
 	require.NoError(t, client.AddTrust(t.Context(), api.Trust{TLSUpdate: root.RootPEM()}))
 	federation := f.openFederation(f.getAnchorDirectory())
-	require.NoError(t, federation.RevokeMember(t.Context(), testASN))
+	require.NoError(t, federation.RevokeMember(t.Context(), testASN, api.Justification{}))
 	f.waitUntil("the member's keys are gone", func() bool { return len(f.fabric.validateMirror().RouterKeys) == 0 })
 	require.False(t, f.revokeMember(federation, testASN, 2*time.Second))
 
@@ -240,7 +240,7 @@ func TestRunningRevocationCoversAnEnrolmentThatItsDirectoryLacked(t *testing.T) 
 	federation := testutil.Must(enrolment.OpenFederation(t.Context(), f.getAnchorDirectory()))
 	defer federation.Close()
 	require.Error(t, federation.GetConnectError())
-	require.NoError(t, federation.RevokeMember(t.Context(), testASN))
+	require.NoError(t, federation.RevokeMember(t.Context(), testASN, api.Justification{}))
 	f.anchorProcess.startDaemon()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

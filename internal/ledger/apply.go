@@ -282,6 +282,9 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 	case KindCAKeyReplaced:
 		member.CAKeys = removeSKI(member.CAKeys, entry.SKI)
 		member.EndedCAKeys = addSKIs(member.EndedCAKeys, entry.SKI)
+		if !entry.SuspectedAt.IsZero() {
+			member.CAKeyCompromises = append(slices.Clip(member.CAKeyCompromises), newDecision(entry))
+		}
 	case KindMemberRevoked:
 		e.membershipPosition = entry.Position
 		e.backdateMemberRevocation(member, entry)
@@ -293,7 +296,7 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 			member.ImportedRevocations = append(slices.Clip(member.ImportedRevocations), imported)
 		}
 		if entry.EnrolmentSKI.IsZero() || entry.EnrolmentSKI == member.EnrolmentSKI || !member.Certification.IsSet() {
-			if member.IsRevoked() && slices.Contains(member.RevokedEnrolments, entry.EnrolmentSKI) && entry.SuspectedAt.IsZero() {
+			if member.IsRevoked() && slices.Contains(member.RevokedEnrolments, entry.EnrolmentSKI) && (entry.SuspectedAt.IsZero() || entry.ID != "") {
 				member.RepeatedRevocationPositions = append(slices.Clip(member.RepeatedRevocationPositions), entry.Position)
 			}
 			e.endEnrolment(member, entry)

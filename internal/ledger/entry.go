@@ -44,7 +44,7 @@ const (
 	KindMemberCertified Kind = "member_certified" // SKI, EnrolmentSKI, Basis
 	// KindMemberRevoked revokes EnrolmentSKI or, without it, the enrolment that was current at Basis.
 	KindMemberRevoked Kind = "member_revoked"  // EnrolmentSKI or Basis, [SuspectedAt]
-	KindCAKeyReplaced Kind = "ca_key_replaced" // SKI of the old key; Member 0 is the trust anchor
+	KindCAKeyReplaced Kind = "ca_key_replaced" // SKI of the old key, [SuspectedAt]; Member 0 is the trust anchor
 	KindOriginsEnded  Kind = "origins_ended"   // EnrolmentSKI or Basis, [ID and Subject: hash and number of the member's last manifest]
 	// KindGatesExempted releases a router from the rollover gates until ExpiresAt. It replaces an earlier exemption.
 	KindGatesExempted Kind = "gates_exempted" // Router, ExpiresAt

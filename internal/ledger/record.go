@@ -186,6 +186,8 @@ type Member struct {
 	RepeatedRevocationPositions []uint64 `json:"-"`
 	// ImportedRevocations has the first revocation of each enrolment if it is imported, whether or not Revocations has it.
 	ImportedRevocations []ImportedRevocation `json:"-"`
+	// CAKeyCompromises lists the replacements of CA keys that have a suspicion.
+	CAKeyCompromises []Decision `json:"ca_key_compromises,omitempty"`
 	// RevokedEnrolments and EndedCAKeys, the replaced and the revoked keys, can never be certified again.
 	RevokedEnrolments []model.SKI `json:"revoked_enrolments,omitempty"`
 	EndedCAKeys       []model.SKI `json:"ended_ca_keys,omitempty"`

@@ -61,6 +61,7 @@ func (t trustState) applyCommand(asn uint32, command *trustCommand) trustState {
 // normalizeRolloverTimes also applies to each read, because a stored record may have any time.
 func normalizeRolloverTimes(record api.CARolloverRecord) api.CARolloverRecord {
 	record.StartedAt, record.PhaseStartedAt = clock.NormalizeTime(record.StartedAt), clock.NormalizeTime(record.PhaseStartedAt)
+	record.SuspectedAt = clock.NormalizeTime(record.SuspectedAt)
 	return record
 }
 

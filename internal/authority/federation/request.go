@@ -23,6 +23,9 @@ type Request struct {
 	ASN uint32 `json:"asn"`
 	// RequestedAt is on the host's clock. It is where a revocation starts in the ledger.
 	RequestedAt time.Time `json:"requested_at"`
+	// Reason and SuspectedAt are those of a revocation.
+	Reason      string    `json:"reason,omitempty"`
+	SuspectedAt time.Time `json:"suspected_at,omitzero"`
 	// IsImported means that the request is a file of an earlier release. That has no KnownDecisions, so RequestedAt orders it.
 	// Any host may have written it, so Clock.Offset does not apply.
 	IsImported bool `json:"-"`
@@ -255,14 +258,14 @@ func (d *decision) revokeMember() {
 }
 
 func (d *decision) revokeEnrolment(ski model.SKI) {
-	entry := ledger.Entry{Kind: ledger.KindMemberRevoked, EnrolmentSKI: ski, OccurredAt: d.requestedAt}
+	entry := ledger.Entry{Kind: ledger.KindMemberRevoked, EnrolmentSKI: ski, OccurredAt: d.requestedAt, Reason: d.Reason, SuspectedAt: d.SuspectedAt}
 	if d.member.IsEnrolledAs(ski) && !d.IsImported {
 		entry.OccurredAt = clock.SelectLater(d.requestedAt, d.member.AdmittedAt)
 	} else if index := d.member.findEndedEnrolment(ski); index >= 0 {
-		if d.member.EndedEnrolments[index].EndedAt.Sub(d.requestedAt) <= suspicionResolution {
+		if d.member.EndedEnrolments[index].EndedAt.Sub(clock.SelectEarliestSet(d.SuspectedAt, d.requestedAt)) <= suspicionResolution {
 			return
 		}
-		entry.ID = d.ID // With an ID, the ledger moves the start of the recorded revocation to this earlier request.
+		entry.ID = d.ID // With an ID, the ledger moves the start of the recorded revocation to this earlier request or suspicion.
 	}
 	if !ski.IsZero() {
 		d.addEvent(entry, nil)

@@ -239,8 +239,8 @@ func (t *TrustAnchor) IssueCertificate(state federation.State, asn uint32, ski m
 
 // QueueRevocation stores the request to revoke, for good, the enrolment of asn in known, with its TLS authorities.
 // tlsKeys lists the TLS authorities that this host has recorded. The member can enrol again with new keys.
-func (t *TrustAnchor) QueueRevocation(known Projection, asn uint32, tlsKeys ...federation.TLSKey) error {
+func (t *TrustAnchor) QueueRevocation(known Projection, asn uint32, justification api.Justification, tlsKeys ...federation.TLSKey) error {
 	request := federation.NewRequest(rand.Text(), asn, time.Now().UTC(), known.State)
-	request.FormerTLSKeys = tlsKeys
+	request.FormerTLSKeys, request.Reason, request.SuspectedAt = tlsKeys, justification.Reason, justification.SuspectedAt
 	return writeVersionedJSON(t.directory.formatRequestPath(request), request)
 }

@@ -11,6 +11,7 @@ import (
 	"pathseal.example/pathseal/internal/authority/federation"
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -25,6 +26,7 @@ type keyRollover struct {
 	next        *rpki.Certificate
 	// isSwitched means that the member no longer needs its previous key.
 	isSwitched bool
+	api.Justification
 }
 
 // listEvents returns what state lacks of the rollover.
@@ -40,7 +42,12 @@ func (r keyRollover) listEvents(state federation.State, now time.Time) (events [
 		events = append(events, federation.NewSuccessorCertification(r.asn, enrolmentSKI, key, now))
 	}
 	if r.isSwitched {
-		events = append(events, federation.NewKeyReplacement(r.asn, r.previousSKI, now))
+		replacement := federation.NewKeyReplacement(r.asn, r.previousSKI, now)
+		replacement.SuspectedAt = r.SuspectedAt
+		if ledger.ValidateReason(r.Reason) == nil { // A member's text must not make the repository refuse the trust anchor's commit.
+			replacement.Reason = r.Reason
+		}
+		events = append(events, replacement)
 	}
 	return events
 }
@@ -66,7 +73,10 @@ func (a *anchorDaemon) verifyRollovers() (rollovers []keyRollover, joined error)
 		succession, err := rpki.Succession(record.Succession).Verify()
 		joined = errors.Join(joined, err)
 		if err == nil && record.Phase != api.CAPhasePrepare {
-			rollovers = append(rollovers, keyRollover{record.ASN, succession.Previous.SKI, succession.Next, record.Phase == api.CAPhaseRevoke})
+			rollovers = append(rollovers, keyRollover{
+				asn: record.ASN, previousSKI: succession.Previous.SKI, next: succession.Next, isSwitched: record.Phase == api.CAPhaseRevoke,
+				Justification: api.Justification{Reason: record.Reason, SuspectedAt: record.SuspectedAt},
+			})
 		}
 	}
 	return rollovers, joined

@@ -65,6 +65,8 @@ type CARolloverRequest struct {
 	StagingSeconds *float64 `json:"staging_seconds,omitempty"`
 	// Finish ends CAPhaseDistribute.
 	Finish bool `json:"finish,omitempty"`
+	// Justification is only for a member's CA.
+	Justification
 }
 
 // CARollover is one replacement of a CA's own key. Phase is empty if the CA has had none.
@@ -77,6 +79,9 @@ type CARollover struct {
 	StartedAt      time.Time `json:"started_at,omitzero"`
 	PhaseStartedAt time.Time `json:"phase_started_at,omitzero"`
 	StagingSeconds float64   `json:"staging_seconds"`
+	// Reason and SuspectedAt are the first reason and the earliest suspicion of the requests. The ledger gets them when OldSKI ends.
+	Reason      string    `json:"reason,omitempty"`
+	SuspectedAt time.Time `json:"suspected_at,omitzero"`
 	// WaitingFor says what ends the phase. Only a CA's response has it.
 	WaitingFor string `json:"waiting_for,omitempty"`
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func newCAApplyConfigCommand() *cobra.Command {
-	return newFleetCommand("apply-config NAME", "Make a member's routers, ROAs and freeze equal to the configuration that a CA has loaded",
+	return newFleetCommand("apply-config NAME", "Make a member's routers, ROAs, ASPAs and freeze equal to a CA's loaded configuration",
 		cobra.ExactArgs(1),
 		func(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
 			isMemberCA := func(node identity.Identity) bool {

@@ -45,6 +45,9 @@ func newCARolloverCommand() *cobra.Command {
 			} else {
 				err = authority.Post(ctx, api.PathCARollover, request, &status)
 			}
+			if err == nil && (request.Reason != "" && status.Reason == "" || !request.SuspectedAt.IsZero() && status.SuspectedAt.IsZero()) {
+				printWarnings(command, "the rollover runs, but --reason and --suspected-at are not recorded: the CA or a replica runs an earlier release")
+			}
 			if err == nil && shouldWait {
 				status, err = waitForCARollover(command, daemons, status)
 			}
@@ -58,7 +61,10 @@ func newCARolloverCommand() *cobra.Command {
 	flags.BoolVar(&isStatusOnly, "status", false, "show the latest rollover and start none")
 	flags.BoolVar(&request.Finish, "finish", false, "withdraw the trust anchor's old key")
 	flags.DurationVar(&stagingPeriod, "staging", 0, "time between the certification of the new key and its first use")
-	command.MarkFlagsMutuallyExclusive("status", "finish", "staging")
+	addJustificationFlags(command, &request.Justification)
+	for _, flag := range []string{"staging", "reason", "suspected-at"} {
+		command.MarkFlagsMutuallyExclusive("status", "finish", flag)
+	}
 	return command
 }
 

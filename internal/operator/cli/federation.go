@@ -15,6 +15,7 @@ import (
 
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/tlsauthority"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/node/keystore"
@@ -226,6 +227,7 @@ func newFederationRevokeCommand() *cobra.Command {
 	var timeout time.Duration
 	var isDryRun bool
 	var operator fleetOptions
+	var justification api.Justification
 	command := &cobra.Command{
 		Use: "revoke DIR --asn ASN", Short: "Permanently revoke a member's CA, router keys and TLS credentials", Args: cobra.ExactArgs(1),
 	}
@@ -242,7 +244,7 @@ func newFederationRevokeCommand() *cobra.Command {
 		if err := printRevocationImpact(command, federation, asn, isDryRun); err != nil || isDryRun {
 			return err
 		}
-		if err := federation.RevokeMember(command.Context(), asn); errors.Is(err, keystore.ErrUnavailable) {
+		if err := federation.RevokeMember(command.Context(), asn, justification); errors.Is(err, keystore.ErrUnavailable) {
 			return revokeWithoutKeyStore(command, federation, asn, operator, err)
 		} else if err != nil {
 			return err
@@ -265,6 +267,7 @@ func newFederationRevokeCommand() *cobra.Command {
 	}
 	addASNFlag(command, &asn)
 	addAcknowledgementFlag(command, &timeout)
+	addJustificationFlags(command, &justification)
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the routers, keys and prefixes that the revocation affects")
 	command.Flags().StringVar(&operator.credentialsDirectory, "credentials", "",
 		"`DIR` of a federation operator, used only if the key store is unavailable (default $PATHSEAL_CREDENTIALS, or ~/.config/pathseal)")

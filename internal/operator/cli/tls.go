@@ -25,7 +25,7 @@ func newTLSIssueCommand() *cobra.Command {
 	var request identity.LeafRequest
 	command := &cobra.Command{
 		Use: "issue DIR ROLE NAME --output DIR", Args: cobra.ExactArgs(3),
-		Short: "Issue credentials with a new key for a router, cache, ca, repo, operator or viewer",
+		Short: "Issue credentials with a new key for a router, cache, ca, hosted-ca, repo, operator or viewer",
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request.Role, request.Name = identity.Role(arguments[1]), arguments[2]

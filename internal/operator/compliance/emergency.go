@@ -28,7 +28,7 @@ type rollover struct {
 }
 
 // listEmergencies returns the emergency rollovers, the revocations of single keys outside them,
-// and the revocations of members, in order of their start.
+// the revocations of members and the replacements of suspected CA keys, in order of their start.
 func listEmergencies(summary *ledger.Summary) []*Entry {
 	keys := map[memberKey]*ledger.Key{}
 	for _, emergency := range summary.Emergencies {
@@ -49,6 +49,11 @@ func listEmergencies(summary *ledger.Summary) []*Entry {
 	for _, member := range summary.Members {
 		members[member.ASN] = member
 		entries = append(entries, listMemberRevocations(member, keysByEnrolmentEnd, summary)...)
+		for _, replacement := range member.CAKeyCompromises {
+			entry := newEmergencyEntry(member.ASN, replacement)
+			entry.ASN, entry.Cause, entry.EndedAt, entry.Note = member.ASN, ledger.CauseEmergency, replacement.At, "the member replaced its CA key"
+			entries = append(entries, entry)
+		}
 	}
 	rollovers := map[memberRouter][]rollover{}
 	for index := range summary.Emergencies {

@@ -93,6 +93,6 @@ func TestRestoredFederationKeepsTheOldTLSRootForAMemberThatItsBackupLacks(t *tes
 	require.Equal(t, []string{"as64500", "as64501"}, testutil.Must(federation.ReplaceTLSRoot(t.Context())))
 	require.NoError(t, federation.RenewMember(t.Context(), Exchange{ASN: 64500, RequestPath: "request.json", ResponsePath: "response.json"}))
 	require.ErrorContains(t, federation.RetireTLSRoot(t.Context()), "first: as64501")
-	require.NoError(t, federation.RevokeMember(t.Context(), 64501))
+	require.NoError(t, federation.RevokeMember(t.Context(), 64501, api.Justification{}))
 	require.NoError(t, federation.RetireTLSRoot(t.Context()))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/identity"
 )
@@ -70,7 +71,7 @@ func TestBadInputChangesNoFile(t *testing.T) {
 		"response as request":    certifyMember(t, federation, 64500, "response.json", "new.json"),
 		"missing directory":      certifyMember(t, federation, 64500, "request.json", "none/new.json"),
 		"renewal of another key": federation.RenewMember(t.Context(), Exchange{ASN: 64500, RequestPath: "other.json", ResponsePath: "new.json"}),
-		"unknown member":         federation.RevokeMember(t.Context(), 64501),
+		"unknown member":         federation.RevokeMember(t.Context(), 64501, api.Justification{}),
 		"response of other keys": InstallResponse("other", "response.json"),
 		"unknown role":           getError(RevokeCredentials(t.Context(), "member", "ruoter", "r1")),
 		"replaces other holder":  getError(issueCredentials("member", "member/tls", identity.RoleRouter, "r1", nil)),

@@ -89,6 +89,8 @@ type Federation struct {
 	connectError error
 	// isRevocationOutdated means that the last RevokeMember could not read the log, which may have an enrolment that its request spares.
 	isRevocationOutdated bool
+	// justification is that of the last RevokeMember.
+	justification api.Justification
 }
 
 // OpenFederation opens a directory that CreateFederation made, and reads the federation's log if the repository answers.

@@ -12,6 +12,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ca/tlsauthority"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
 )
@@ -25,7 +26,7 @@ func TestInterruptedCommandChangesNoFile(t *testing.T) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = lock.Close() })
 	for index, err := range []error{
-		federation.RevokeMember(ctx, 64500), getError(federation.ReplaceTLSRoot(ctx)), federation.RetireTLSRoot(ctx),
+		federation.RevokeMember(ctx, 64500, api.Justification{}), getError(federation.ReplaceTLSRoot(ctx)), federation.RetireTLSRoot(ctx),
 		getError(RevokeCredentials(ctx, "member", identity.RoleCA, "ca")), DecommissionRouter(ctx, "member/ca.toml", "r1"),
 	} {
 		assert.Equal(t, tlsauthority.ErrInterrupted, err, index)

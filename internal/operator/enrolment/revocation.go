@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/ca/tlsauthority"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -22,13 +23,14 @@ import (
 // RevokeMember revokes every CA key and TLS authority of network asn, or queues that for WaitForRevocation or a running trust anchor.
 // One request is the whole decision, so an interrupted call revokes everything or nothing.
 // After keystore.ErrUnavailable the request is queued, and RevokeInLedger can give it effect.
-func (f *Federation) RevokeMember(ctx context.Context, asn uint32) error {
+func (f *Federation) RevokeMember(ctx context.Context, asn uint32, justification api.Justification) error {
+	f.justification = justification
 	err := tlsauthority.Update(ctx, f.directory, func(root *identity.Authority) error {
 		known, err := f.anchor.ProjectState() // An invalid file must not stop a revocation.
 		if _, isKnown := known.Members[asn]; !isKnown && !root.HasMemberRecord(asn) {
 			return errors.Join(config.InputErrorf("AS%d is not a member", asn), err, f.connectError)
 		}
-		if err := f.anchor.QueueRevocation(known, asn, listRecordedTLSKeys(root, asn)...); err != nil {
+		if err := f.anchor.QueueRevocation(known, asn, justification, listRecordedTLSKeys(root, asn)...); err != nil {
 			return err
 		}
 		f.isRevocationOutdated = f.hasUnreadLog()
@@ -61,7 +63,9 @@ func (f *Federation) RevokeInLedger(ctx context.Context, asn uint32, loadOperato
 	if err != nil {
 		return err
 	}
-	return f.repository.AppendEntry(ctx, ledger.Entry{Kind: ledger.KindMemberRevoked, Member: asn, Basis: position})
+	return f.repository.AppendEntry(ctx, ledger.Entry{
+		Kind: ledger.KindMemberRevoked, Member: asn, Basis: position, Reason: f.justification.Reason, SuspectedAt: f.justification.SuspectedAt,
+	})
 }
 
 // WaitForRevocation reports whether the repository publishes the result of RevokeMember before ctx ends.
@@ -89,7 +93,7 @@ func (f *Federation) isRevocationCurrent(ctx context.Context, asn uint32) bool {
 	}
 	known, err := f.anchor.ProjectState()
 	if err == nil && known.Members[asn].IsCertified() {
-		return f.RevokeMember(ctx, asn) == nil && !f.isRevocationOutdated
+		return f.RevokeMember(ctx, asn, f.justification) == nil && !f.isRevocationOutdated
 	}
 	f.isRevocationOutdated = err != nil || f.hasUnreadLog()
 	return !f.isRevocationOutdated
