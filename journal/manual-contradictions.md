@@ -52,3 +52,30 @@ Each resolution was compared with the pages and, where an identifier is named, w
 | 17 | Yes | Yes | Only the text changed. The reason describes today's design, and does not show that no other is possible. |
 | 18 | Yes | Yes | The publisher renews a manifest after a seventh of its lifetime. A default lifetime of nine days would have kept the seven. |
 | 19 | Yes | No | The examples list five replicas. |
+
+## The second list, of v0.4.0
+
+A model tester listed 17 more at 10718ff3, and two false statements. Each was compared with the code; only no. 19 was run.
+Where the product loses data against the stronger statement, that statement stays and the item is open.
+
+| No. | Topic | Verdict |
+|---|---|---|
+| 1 | 6 minutes, or 1 + 1 + 5 | The limit holds: `computeEmergencyDrainLimit` shortens the drain. The runbook now says so. |
+| 2 | The next standby | `computeStandbyTime` publishes it 10 seconds after the switch. The runbook was outdated. |
+| 3 | "Waits as long as it must" | **Open.** An overridden gate can lose routes, which P2 lists as exceptions. `majority_silent` does hold a drain without a limit, and the paragraph on overrides now says so. |
+| 4 | P2 "cut off or not" | **Open.** A skipped router has 15 minutes from the revocation. Keeping the key for longer would break P4. |
+| 5 | No recovery undoes a revocation | **Open.** It is lost if every copy is, and no design can restore it then. |
+| 6 | Caches never delay an emergency | `isUrgentRecord` paces an order's revocations. The page on caches now names them. Weaker, by 8 seconds. |
+| 7 | A takeover in 70 or 110 seconds | The latter is a hosting process with 2,500 members, and the runbook now links to it. |
+| 8 | 475 seconds for an order | Resolved earlier: the README has no such figure, and the page on scale gives each job's audit. |
+| 9 | 1,024 routers, 850 identities | Both limits apply, and the table now says so. `tls issue` refuses the excess, so nothing is lost. |
+| 10 | A hosted member delays no other | A flood was measured to slow an emergency from 0.58 to 0.81 seconds. At the limit of connections, the address with the most loses one. The page now says that they share the process. Weaker. |
+| 11 | Credentials escape no revocation | **Open.** A router with neither a Pathseal cache nor a cache tunnel gets no trust update, and accepts revoked credentials until `ca_file` is replaced. The page had omitted the tunnel. |
+| 12 | A start removes nothing | Resolved earlier: the guide names `[[removed_router]]`. |
+| 13 | `ca apply-config` and ASPAs | It applies them, and its help now says so. |
+| 14 | `tls issue` and `hosted-ca` | It takes that role, and its help now says so. |
+| 15 | A zero that selects the default | `kernel_table` takes zero as a value of its own. The rule now allows for that. |
+| 16 | A router's lost data directory | The row now names what the router forgets, and what to repeat. No other node has a copy of its drains and shutdowns. Weaker. |
+| 17 | Mutual TLS everywhere | The sentence now names the APIs and RTR, and the exceptions. Weaker. |
+| 18 | A killed router costs a second | Its peers retain its routes for `restart_time`, so a transit router took 118 seconds. Revoking sooner would lose those routes. The page gives the figure. |
+| 19 | `--reason` and `--suspected-at` | [Fixed in the product](bugs/ca-compromise-refuses-suspicion.md). |

@@ -43,6 +43,12 @@ func TestBlockingRouterNamesCauseAndNextStep(t *testing.T) {
 	}
 }
 
+func TestReasonCountsOneRouteInTheSingular(t *testing.T) {
+	state := routerState{report: api.RouterReport{Details: &api.RouterDetails{QueuedCount: 1, SlowestPeer: "r2"}}}
+	_, reason := state.describeReport(api.GateQuery{Probe: testProbe}, api.ProbeAnswer{RouteCount: 1})
+	assert.Equal(t, "1 route depends on the old key, and 1 route is queued for peer r2", reason)
+}
+
 func TestEvidenceTotalsRoutesAndNamesSkippedRouters(t *testing.T) {
 	aggregator := NewAggregator(testCycle)
 	now := testStart.Add(3 * testCycle)
