@@ -296,7 +296,8 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 			member.ImportedRevocations = append(slices.Clip(member.ImportedRevocations), imported)
 		}
 		if entry.EnrolmentSKI.IsZero() || entry.EnrolmentSKI == member.EnrolmentSKI || !member.Certification.IsSet() {
-			if member.IsRevoked() && slices.Contains(member.RevokedEnrolments, entry.EnrolmentSKI) && (entry.SuspectedAt.IsZero() || entry.ID != "") {
+			isRepeated := member.IsRevoked() && slices.Contains(member.RevokedEnrolments, entry.EnrolmentSKI)
+			if isRepeated && (entry.SuspectedAt.IsZero() || entry.ID != "") {
 				member.RepeatedRevocationPositions = append(slices.Clip(member.RepeatedRevocationPositions), entry.Position)
 			}
 			e.endEnrolment(member, entry)

@@ -55,11 +55,28 @@ func (s *state) describeOrders(
 		}
 	}
 	progress := describeOrder(selected)
-	isEarlier := func(order *ledger.Order) bool { return query.ID == "" && order.ID != selected.ID }
-	for _, pending := range s.Ledger.ListPendingOrders(caller, isEarlier) {
-		progress.EarlierUnfinished = append(progress.EarlierUnfinished, describeOrder(pending.Order))
+	for _, order := range s.Ledger.ListOrders() {
+		if query.ID != "" || order.ID == selected.ID || !s.mayBeUnfinished(order, caller) {
+			continue
+		}
+		if earlier := describeOrder(order); !earlier.AreMembersDone() {
+			progress.EarlierUnfinished = append(progress.EarlierUnfinished, earlier)
+		}
 	}
 	return progress
+}
+
+// mayBeUnfinished reports whether order has a key left, or an emergency that its CA can still finish, of caller unless that is 0.
+func (s *state) mayBeUnfinished(order ledger.Order, caller uint32) bool {
+	isOpen := func(emergency ledger.Emergency) bool {
+		if emergency.Finish.IsSet() || !order.HasEmergency(emergency.ID) || caller != 0 && caller != emergency.Member {
+			return false
+		}
+		member := s.Ledger.GetMember(emergency.Member)
+		return !member.IsRevoked() && member.Certification.Position < emergency.Request.Position
+	}
+	return len(s.Ledger.ListEmergencies(isOpen)) > 0 ||
+		len(s.Ledger.ListPendingOrders(caller, func(other *ledger.Order) bool { return other.ID == order.ID })) > 0
 }
 
 func (s *state) addMemberProgress(progress *api.OrderProgress, caller uint32, presence federationPresence) {

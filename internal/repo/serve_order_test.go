@@ -89,6 +89,20 @@ func TestProgressOfTheLastOrderIncludesEarlierOnesWithKeysLeft(t *testing.T) {
 	require.Empty(t, listEarlier("", 0))
 }
 
+func TestProgressOfTheLastOrderIncludesEarlierOnesInTheirPurge(t *testing.T) {
+	current, applyEntry := newOrderedState()
+	applyEntry(ledger.Entry{Kind: ledger.KindEmergencyRequested, Member: firstASN, Router: "r1", ID: "first-r1"})
+	applyEntry(orderedKeyRevocation)
+	applyEntry(ledger.Entry{Kind: ledger.KindReplacementOrdered, ID: "second", Members: []uint32{secondASN}})
+	listEarlier := func() []api.OrderProgress {
+		return current.describeOrders(api.OrderQuery{}, 0, federationPresence{}, model.Cycle(testCycle), time.Now()).EarlierUnfinished
+	}
+	require.Len(t, listEarlier(), 1)
+	require.Equal(t, api.MemberPurging, listEarlier()[0].Progress[0].State)
+	applyEntry(ledger.Entry{Kind: ledger.KindEmergencyFinished, Member: firstASN, ID: "first-r1"})
+	require.Empty(t, listEarlier())
+}
+
 func TestMemberStaysDoneIfItsCARecordsAnEmergencyAfterTheDeadline(t *testing.T) {
 	current, applyEntry := newOrderedState()
 	order := current.Ledger.ListOrders()[0]

@@ -258,7 +258,8 @@ func (d *decision) revokeMember() {
 }
 
 func (d *decision) revokeEnrolment(ski model.SKI) {
-	entry := ledger.Entry{Kind: ledger.KindMemberRevoked, EnrolmentSKI: ski, OccurredAt: d.requestedAt, Reason: d.Reason, SuspectedAt: d.SuspectedAt}
+	entry := ledger.Entry{Kind: ledger.KindMemberRevoked, EnrolmentSKI: ski, OccurredAt: d.requestedAt}
+	entry.Reason, entry.SuspectedAt = d.Reason, d.SuspectedAt
 	if d.member.IsEnrolledAs(ski) && !d.IsImported {
 		entry.OccurredAt = clock.SelectLater(d.requestedAt, d.member.AdmittedAt)
 	} else if index := d.member.findEndedEnrolment(ski); index >= 0 {

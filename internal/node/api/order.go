@@ -60,7 +60,7 @@ type OrderProgress struct {
 	IsRepeated bool `json:"repeated,omitempty"`
 	KeyCounts
 	Progress []MemberProgress `json:"progress"`
-	// EarlierUnfinished, in the answer to a query without an ID, has the earlier orders that have keys left.
+	// EarlierUnfinished, in the answer to a query without an ID, has the earlier orders in which a member is not done.
 	EarlierUnfinished []OrderProgress `json:"earlier_unfinished,omitempty"`
 }
 
@@ -105,6 +105,11 @@ func (p *OrderProgress) CountUnknownCAs() (count int) {
 		}
 	}
 	return count
+}
+
+// AreMembersDone is IsFinished, except that it also waits for the purge of a stopped CA.
+func (p *OrderProgress) AreMembersDone() bool {
+	return !slices.ContainsFunc(p.Progress, func(member MemberProgress) bool { return member.State != MemberDone })
 }
 
 // IsFinished reports whether no key is left, and no CA that may be running waits for a purge.

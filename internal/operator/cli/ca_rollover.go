@@ -46,7 +46,7 @@ func newCARolloverCommand() *cobra.Command {
 				err = authority.Post(ctx, api.PathCARollover, request, &status)
 			}
 			if err == nil && (request.Reason != "" && status.Reason == "" || !request.SuspectedAt.IsZero() && status.SuspectedAt.IsZero()) {
-				printWarnings(command, "the rollover runs, but --reason and --suspected-at are not recorded: the CA or a replica runs an earlier release")
+				printWarnings(command, "--reason and --suspected-at are not recorded: the CA or a replica runs an earlier release")
 			}
 			if err == nil && shouldWait {
 				status, err = waitForCARollover(command, daemons, status)

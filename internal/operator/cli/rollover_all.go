@@ -143,7 +143,7 @@ func showOrderStatus(command *cobra.Command, daemons *fleet.Fleet) error {
 		}
 		for _, earlier := range progress.EarlierUnfinished {
 			output.addLine("")
-			output.addLine("An earlier order has keys left.")
+			output.addLine("An earlier order is unfinished.")
 			addOrderProgress(output, &earlier)
 		}
 	})

@@ -75,7 +75,7 @@ func FetchLedgerReport(ctx context.Context, daemons *fleet.Fleet) LedgerReport {
 
 func listUnfinishedOrders(latest api.OrderProgress) []api.OrderProgress {
 	earlier := latest.EarlierUnfinished
-	if !slices.ContainsFunc(latest.Progress, func(member api.MemberProgress) bool { return member.State != api.MemberDone }) {
+	if latest.AreMembersDone() {
 		return earlier
 	}
 	latest.EarlierUnfinished = nil
@@ -172,7 +172,8 @@ func (r LedgerReport) listAlarms(reports []Report) (alarms []daemon.Alarm) {
 		order := &r.Orders[index]
 		alarms = append(alarms, daemon.Alarm{Code: alarmLedgerOrder, Severity: daemon.SeverityCritical, Text: fmt.Sprintf(
 			"a federation-wide emergency has %s left until %s, and %s must act by hand; see 'pathseal rollover status --all'",
-			formatCount(order.RemainingKeyCount, "key"), order.Deadline.Format(time.RFC3339), formatCount(len(order.ListManualMembers()), "member"))})
+			formatCount(order.RemainingKeyCount, "key"), order.Deadline.Format(time.RFC3339),
+			formatCount(len(order.ListManualMembers()), "member"))})
 	}
 	addAlarm := func(code string, severity daemon.Severity, text string, isRaised func(KeyStatus) bool) {
 		var names []string
