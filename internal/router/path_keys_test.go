@@ -171,4 +171,6 @@ func TestPathKeyOfANetworkWithoutKeysHoldsNoDrain(t *testing.T) {
 
 	h.publishKeys(h.upstreamKey, h.key)
 	h.waitForReceived(api.ReceivedCounts{Valid: 1, Invalid: 3})
+	legacy.announceWithPathKeys(4, newTestKey(t, originASN))
+	h.waitForReceived(api.ReceivedCounts{Valid: 1, Invalid: 4})
 }

@@ -31,7 +31,7 @@ func (b *batch) classifyEntries() {
 				path.resolveKeys(validator)
 			}
 			if len(path.PathKeys) > 0 && !validator.MayNetworkSign(b.importPolicy.ASN) {
-				path.abbreviatePathKeys()
+				path.abbreviatePathKeys(validator)
 			}
 			originASN = path.GetOriginASN(b.receiver.pipeline.options.ASN)
 		}
@@ -82,10 +82,12 @@ func (b *batch) applyDecision(path int32, decision policy.Decision) int32 {
 func getKeyID(hop *bgpsec.Hop) model.KeyID { return model.KeyID{ASN: hop.ASN, SKI: hop.SKI} }
 
 // abbreviatePathKeys keeps the route from holding a drain. Path keys have no signature, so only a peer that could hold
-// the drain with signed routes may do that.
-func (p *receivedPath) abbreviatePathKeys() {
+// the drain with signed routes may do that. A key that the view lacks keeps its full ID, which a fresh view rejects.
+func (p *receivedPath) abbreviatePathKeys(validator Validator) {
 	for index, id := range p.PathKeys {
-		p.PathKeys[index] = id.Abbreviate()
+		if key, _ := validator.FindKey(id); key != nil {
+			p.PathKeys[index] = id.Abbreviate()
+		}
 	}
 }
 
