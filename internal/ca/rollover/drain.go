@@ -306,6 +306,9 @@ func (m *Machine) updateDrainProgress(r *Rollover, hasProgressed bool, now time.
 		return cmp.Or(left.RouteCount-right.RouteCount, left.BlockingRouterCount-right.BlockingRouterCount,
 			left.EnrolledCount-right.EnrolledCount)
 	}), now)
+	if mayHaveFailedRouter(r.evidence) {
+		r.failureSeenAt = now
+	}
 	if r.evidence.AnsweredCount == 0 {
 		return
 	}

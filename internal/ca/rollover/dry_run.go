@@ -187,6 +187,8 @@ func (p prediction) listRisks(now time.Time) []api.Risk {
 func (p prediction) describeEarlyRevocation() string {
 	switch limit := p.cycle.EmergencyDrainTimeout(); {
 	case !p.Request.Emergency || p.oldSKI.IsZero():
+	case p.SignerError != nil && !p.Request.Quarantine:
+		return fmt.Sprintf("unless the router answers, the key would be revoked without a switch within %s, so its routes may be lost", limit)
 	case p.skipsDrain():
 		return "the key would be revoked without a drain, so its routes would be lost until they arrive unsigned"
 	case p.NeedsOperator:

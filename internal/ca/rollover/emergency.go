@@ -126,12 +126,35 @@ func (m *Machine) computeContactDeadline(r *Rollover) time.Time {
 		failingSince = m.contact.observedAt
 	}
 	waitingSince = clock.SelectLater(waitingSince, failingSince)
-	deadline := waitingSince.Add(min(stallTimeout, maxContactTimeout))
+	deadline := waitingSince.Add(m.computeContactTimeout())
 	if r.isOrdered() { // It drains the keys of an unreachable router too.
 		return deadline
 	}
 	// A router whose calls time out may only be slow, and gets the time of one that answers.
 	return clock.SelectLater(deadline, clock.SelectEarlier(waitingSince, m.contact.timedOutAt).Add(stallTimeout))
+}
+
+func (m *Machine) computeContactTimeout() time.Duration {
+	return min(m.Policy.Cycle.EmergencyStallTimeout(), maxContactTimeout)
+}
+
+// computeSignerWaitEnd returns when an expedited emergency stops draining the keys of a router that its CA cannot reach, or zero.
+// That drain keeps the routes of a router that hangs or restarts. One that runs learns of the revocation and sends them unsigned.
+func (m *Machine) computeSignerWaitEnd(r *Rollover) time.Time {
+	if !r.isExpedited() || !m.hasMissedSwitch(r) || m.contact.reachable {
+		return time.Time{}
+	}
+	if r.evidenceAt.IsZero() || mayHaveFailedRouter(r.evidence) {
+		return clock.SelectLater(r.PhaseStartedAt, r.evidenceAt).Add(m.computeContactTimeout())
+	}
+	// A router that has just returned may answer the probe before it answers its CA.
+	failedAt := clock.SelectLater(r.PhaseStartedAt, r.failureSeenAt)
+	return failedAt.Add(min(failedAt.Sub(r.PhaseStartedAt), m.computeContactTimeout()))
+}
+
+// mayHaveFailedRouter is false if routes remain although every router has answered and none is restarting.
+func mayHaveFailedRouter(evidence api.GateEvidence) bool {
+	return evidence.IsRetaining || evidence.AnsweredCount+evidence.SkippedCount < evidence.EnrolledCount || evidence.DependentCount == 0
 }
 
 // lacksEmergencyKey reports whether r depends on a key that may never be issued, enrolled or confirmed.
@@ -191,8 +214,12 @@ func (m *Machine) computeEmergencyDrainDeadline(r *Rollover) (deadline time.Time
 	}
 	deadline = clock.SelectEarliestSet(deadline, m.computeEmergencyDrainLimit(r))
 	// Until the hold time has passed, a partitioned session can still recover or end. SilenceTimeout bounds an unknown one.
-	stallTimeout := max(m.Policy.Cycle.EmergencyStallTimeout(), cmp.Or(r.evidence.HoldTime, m.Policy.SilenceTimeout))
-	if stalledAt := r.progressAt.Add(stallTimeout); r.isExpedited() && !r.progressAt.IsZero() && stalledAt.Before(deadline) {
+	stalledAt := m.computeSignerWaitEnd(r)
+	if r.isExpedited() && !r.progressAt.IsZero() {
+		stallTimeout := max(m.Policy.Cycle.EmergencyStallTimeout(), cmp.Or(r.evidence.HoldTime, m.Policy.SilenceTimeout))
+		stalledAt = clock.SelectEarliestSet(stalledAt, r.progressAt.Add(stallTimeout))
+	}
+	if !stalledAt.IsZero() && stalledAt.Before(deadline) {
 		return stalledAt, api.DrainStalled
 	}
 	if r.awaitsOnlyNonReporting() {

@@ -106,3 +106,31 @@ func TestEmergencyCountsAHangFromTheRoutersLastAnswer(t *testing.T) {
 	h.Advance(h.now)
 	require.Equal(t, api.SwitchUnreachable, h.GetRollover(id, h.now).SwitchResult)
 }
+
+func TestEmergencyDrainsTheKeyOfASignerThatHangsOrRestarts(t *testing.T) {
+	for name, editEvidence := range map[string]func(*api.GateEvidence){
+		"hangs":    func(evidence *api.GateEvidence) { evidence.HoldTime = 90 * time.Second },
+		"restarts": func(evidence *api.GateEvidence) { evidence.AnsweredCount, evidence.IsRetaining = 9, true },
+	} {
+		for _, hasReturned := range []bool{true, false} {
+			h := newHarness(t)
+			oldSKI := h.router.SigningSKI
+			h.unreachable, h.blockedPhase, h.blockedEvidence = true, api.PhaseDrain, createBlockingRouterEvidence()
+			h.blockedEvidence.DependentCount = 1
+			editEvidence(h.blockedEvidence)
+			id := h.startRequest(api.RolloverRequest{Emergency: true})
+			h.runFor(time.Minute, time.Second)
+			h.checkPublished(oldSKI, true)
+			if hasReturned {
+				h.blockedPhase = ""
+				h.runFor(time.Second, time.Second)
+				h.unblockAll()
+				require.Equal(t, api.DrainComplete, h.GetRollover(id, h.now).DrainResult, name)
+				require.Zero(t, h.countEvents(api.EventGateOverridden))
+			} else {
+				h.runFor(testCycle*6/10-time.Minute, time.Second)
+			}
+			h.checkPublished(oldSKI, false)
+		}
+	}
+}

@@ -169,18 +169,18 @@ func (m *Machine) abortSwitch(r *Rollover, now time.Time) bool {
 	}
 	r.NewSKI = model.SKI{}
 	r.StageSeconds = now.Sub(r.StartedAt).Seconds()
-	if r.isOrdered() {
-		if offered != nil { // It stays active, because the router may sign with it. Otherwise replaceLostKey follows.
-			offered.PrivateKey = nil
-		}
-		m.retireKeys(r)
-		r.enterPhase(api.PhaseDrain, now) // The drain tells a stopped router from one that only its CA cannot reach.
-		return true
+	if !r.isOrdered() {
+		m.exposeUnknownKeys()
+		m.exposeUnprovenStandby()
+	} else if offered != nil { // It stays active, because the router may sign with it. Otherwise replaceLostKey follows.
+		offered.PrivateKey = nil
 	}
-	m.exposeUnknownKeys()
-	m.exposeUnprovenStandby()
 	m.retireKeys(r)
-	m.revokeRetiringKeys(r, now)
+	if r.isOrdered() || r.SwitchResult == api.SwitchUnreachable {
+		r.enterPhase(api.PhaseDrain, now) // The drain tells a stopped router from one that is slow, restarts or is cut off from its CA.
+	} else {
+		m.revokeRetiringKeys(r, now)
+	}
 	return true
 }
 

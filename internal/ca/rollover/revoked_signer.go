@@ -58,6 +58,8 @@ func (m *Machine) isSignerNotStopped(r *Rollover) bool {
 
 // needsUrgentKey reports whether an external router was last switched to a key that is now revoked.
 // Its routes are invalid or unsigned until the next switch, so that key is staged as in an emergency.
+// So is the key of a router that returns while an expedited emergency drains its key without a switch.
 func (m *Machine) needsUrgentKey() bool {
-	return m.Policy.External && slices.Contains(m.ListStoppedKeys(), m.DeliveredSKI)
+	return m.Policy.External && slices.Contains(m.ListStoppedKeys(), m.DeliveredSKI) ||
+		slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool { return r.isExpedited() && r.Phase == api.PhaseDrain && m.hasMissedSwitch(r) })
 }

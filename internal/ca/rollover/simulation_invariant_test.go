@@ -104,7 +104,7 @@ func (s *simulation) checkSwitch(machine *Machine) {
 			s.checkInvariant(router.view.hasKey(r.NewSKI), "switch to a key that a view lacks, although the owner has a usable key")
 		}
 	}
-	if r.Emergency || s.routerFaults {
+	if r.Emergency || !r.StageDeadline.IsZero() || s.routerFaults { // The router may have missed an emergency's own switch.
 		return
 	}
 	s.counts[countSwitches]++
