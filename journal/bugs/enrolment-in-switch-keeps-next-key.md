@@ -8,4 +8,4 @@ Found by a model tester. The rollover went on asking for a key that the operator
 
 **Test.** `TestEnrolmentDuringASwitchReplacesTheOfferedKey`.
 
-**Cost.** An operator who enrols the following key before confirming a switch is asked to switch once more.
+**Cost.** None: a confirmation of the withdrawn key [still completes the switch](emergency-revokes-confirmed-external-key.md).

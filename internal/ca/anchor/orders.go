@@ -97,13 +97,21 @@ func (a *anchorDaemon) findRepeatedOrder(
 			continue
 		}
 		progress, err := a.readProgress(ctx, api.OrderQuery{ID: order.ID})
-		if err != nil || progress.IsFinished() {
+		if err != nil || hasOrderEnded(progress, model.Cycle(a.Settings.Cycle)) {
 			return api.OrderProgress{}, err
 		}
 		progress.IsRepeated = progress.ID != input.ID
 		return progress, nil
 	}
 	return api.OrderProgress{}, nil
+}
+
+// hasOrderEnded does not rely on progress.IsFinished alone, because a CA that has stopped in its purge can look as if it ran.
+func hasOrderEnded(progress api.OrderProgress, cycle model.Cycle) bool {
+	elapsedSeconds := progress.Time.Sub(progress.Request.At).Seconds()
+	return progress.IsFinished() || !slices.ContainsFunc(progress.Progress, func(member api.MemberProgress) bool {
+		return member.RemainingKeyCount > 0 || elapsedSeconds-member.RevokedSeconds < cycle.FreshnessLimit().Seconds()
+	})
 }
 
 func explainReadError(err error) error {

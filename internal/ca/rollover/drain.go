@@ -261,6 +261,12 @@ func (m *Machine) computeFixedWaitEnd(r *Rollover) time.Time {
 	var tunnelWaitEnd time.Time
 	for _, key := range m.listRetiringKeys(r) {
 		start = clock.SelectLater(start, key.drain.drainedAt)
+		if r.SwitchResult == api.SwitchUnreachable { // The re-signs start at a later rollover's switch.
+			start = clock.SelectLater(start, key.RetiredAt)
+		}
+		if successor := m.findRetiringRollover(key, api.PhaseSwitch); successor != nil && r.SwitchResult == api.SwitchUnreachable {
+			start = clock.SelectLater(start, successor.PhaseStartedAt)
+		}
 		tunnelWaitEnd = clock.SelectLater(tunnelWaitEnd, key.drain.tunnelWaitEndsAt)
 	}
 	if m.hasMissedSwitch(r) && m.findKeyInState(api.KeyActive) == nil && start.Before(cycle.ComputeSigningStop(r.OrderDeadline)) {

@@ -39,6 +39,11 @@ func (m *Machine) startEmergency(emergency *Rollover, now time.Time) {
 	}
 	m.startRollover(emergency, now)
 	emergency.PhaseStartedAt = publishingSince
+	if cycle := m.Policy.Cycle; emergency.isExpedited() && m.Policy.External { // A repeated request must not postpone the revocation.
+		for _, ski := range emergency.CompromisedSKIs {
+			m.FindKey(ski).tightenRetirement(Retirement{RetirementEmergency, now.Add(cycle.EmergencyStageTimeout() + cycle.EmergencyDrainTimeout())})
+		}
+	}
 	if emergency.isExpedited() && nextKey != nil && nextKey.External && nextKey.SKI != m.DeliveredSKI {
 		m.RevokeKey(nextKey, emergency.getCause(), now) // See discardsStandby.
 	}
@@ -108,7 +113,9 @@ func (s *State) hasQueuedQuarantine() bool {
 }
 
 func (s *State) hasQueuedEmergency() bool {
-	return findFirst(s.Rollovers, func(r *Rollover) bool { return r.Emergency && r.Phase == api.PhaseQueued }) != nil
+	return slices.ContainsFunc(s.Rollovers, func(r *Rollover) bool {
+		return r.Emergency && r.Phase == api.PhaseQueued && !s.awaitsEarlierOrder(r)
+	})
 }
 
 // HasEmergency reports whether an emergency rollover is unfinished.
@@ -179,7 +186,11 @@ func (m *Machine) computeSwitchDeadline(r *Rollover) time.Time {
 	if r.isOrdered() {
 		return r.OrderDeadline
 	} else if m.Policy.External {
-		return r.StartedAt.Add(m.Policy.Cycle.EmergencyDrainTimeout())
+		deadline := r.StartedAt.Add(m.Policy.Cycle.EmergencyDrainTimeout())
+		if key := m.findDeliveredKey(); key != nil && key.isUnrevoked() && !key.Retirement.Deadline.IsZero() {
+			deadline = clock.SelectEarlier(deadline, key.Retirement.Deadline.Add(-m.Policy.Cycle.EmergencyStageTimeout()))
+		}
+		return deadline
 	}
 	return r.PhaseStartedAt.Add(m.Policy.Cycle.EmergencyStallTimeout())
 }
@@ -201,7 +212,7 @@ func (m *Machine) computeEmergencyDrainLimit(r *Rollover) time.Time {
 	if isWithin(r.PublicationAcknowledgedAt, r.StartedAt, r.StartedAt.Add(cycle.EmergencyStageTimeout())) {
 		maxSwitchDelay += cycle.EmergencyStallTimeout() // The router may have failed at the end of the stage.
 	}
-	if switchStartedAt.Sub(r.StartedAt) <= maxSwitchDelay {
+	if switchStartedAt.Sub(r.StartedAt) <= maxSwitchDelay || r.SwitchResult == api.SwitchUnreachable {
 		deadline = clock.SelectEarlier(deadline, r.StartedAt.Add(cycle.EmergencyStageTimeout()+cycle.EmergencyDrainTimeout()))
 	}
 	return deadline

@@ -134,3 +134,15 @@ func TestEmergencyDrainsTheKeyOfASignerThatHangsOrRestarts(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartWithoutALeaseDoesNotPostponeARevocation(t *testing.T) {
+	h := newHarness(t)
+	h.heldSKI, h.isCutOff = h.router.SigningSKI, true
+	h.startRequest(api.RolloverRequest{Emergency: true})
+	for range 2 {
+		h.Machine = NewMachine("r1", h.State, h.Policy, h.generateID)
+		h.runSteps()
+		h.runFor(testCycle*3/10, testCycle/10)
+	}
+	require.Len(t, h.ListOverdueRevocations(NewLedger(&ledger.State{}, testASN), h.now), 1)
+}

@@ -57,6 +57,7 @@ func (m *Machine) ConfirmSwitch(ski model.SKI, now time.Time) error {
 		key.enterState(api.KeyActive)
 		key.External = true
 		m.recoverActivation(key, api.SigningKeyStatus{}, now)
+	case m.resumeWithdrawnSwitch(key, now):
 	case m.hasUnconfirmedSwitch(key):
 		// The key was retired or revoked while the router switched to it. The ledger takes no activation after a revocation.
 		key.ActivationEstimated = true
@@ -68,6 +69,25 @@ func (m *Machine) ConfirmSwitch(ski model.SKI, now time.Time) error {
 	}
 	m.DeliveredSKI = ski
 	return nil
+}
+
+// resumeWithdrawnSwitch undoes WithdrawOfferedKey for key, and reports whether the rollover that had offered it still waits for a switch.
+func (m *Machine) resumeWithdrawnSwitch(key *Key, now time.Time) bool {
+	r := m.findRolloverInPhase(api.PhasePublish, api.PhaseStage, api.PhaseSwitch)
+	if r == nil || key.State != api.KeyExposed || key.SwitchStartedAt.Before(r.StartedAt) || slices.Contains(r.CompromisedSKIs, key.SKI) ||
+		!m.hasUnconfirmedSwitch(key) {
+		return false
+	}
+	if later := m.findSwitchingKey(); later != nil && m.findKeyInState(api.KeyStandby) == nil {
+		later.enterState(api.KeyStandby)
+	} else {
+		m.WithdrawOfferedKey()
+	}
+	key.enterState(api.KeyActive)
+	r.RetiringSKIs = slices.DeleteFunc(slices.Clone(r.RetiringSKIs), func(ski model.SKI) bool { return ski == key.SKI })
+	r.NewSKI = key.SKI
+	r.enterPhase(api.PhaseSwitch, now)
+	return true
 }
 
 // hasUnconfirmedSwitch reports whether the router may sign with key, which was retired or revoked during the switch to it.

@@ -126,3 +126,29 @@ func TestEnrolmentDuringASwitchReplacesTheOfferedKey(t *testing.T) {
 	h.checkPhase(id, api.PhaseDone)
 	h.checkPublished(lostSKI, false)
 }
+
+func TestConfirmationOfAWithdrawnKeyCompletesTheSwitch(t *testing.T) {
+	for _, blockedPhase := range []string{api.PhaseStage, ""} {
+		h := newExternalHarness(t)
+		id := h.startRequest(api.RolloverRequest{Emergency: true})
+		offeredSKI := h.enrolKey()
+		h.blockedPhase = blockedPhase
+		followingSKI := h.enrolKey()
+		h.WithdrawOfferedKey()
+		h.runSteps()
+		h.confirmKey(offeredSKI)
+		h.runFor(testCycle, testCycle/10)
+		h.checkPhase(id, api.PhaseDone)
+		status := h.GetStatus(h.now)
+		require.Equal(t, []model.SKI{offeredSKI, followingSKI}, []model.SKI{status.ActiveSKI, status.StandbySKI})
+	}
+}
+
+func TestRepeatedEmergenciesDoNotPostponeAnExternalRoutersRevocation(t *testing.T) {
+	h := newExternalHarness(t)
+	for range 2 {
+		h.startRequest(api.RolloverRequest{Emergency: true})
+		h.runFor(testCycle*3/10, testCycle/10)
+	}
+	h.checkPublished(h.router.SigningSKI, false)
+}

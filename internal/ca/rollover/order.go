@@ -115,6 +115,12 @@ func (m *Machine) applyOrderDeadlines() {
 	}
 }
 
+// awaitsEarlierOrder reports whether the order r lets another finish its switch, whose deadline would leave no time to stage a new key.
+func (s *State) awaitsEarlierOrder(r *Rollover) bool {
+	earlier := s.findRolloverInPhase(api.PhasePublish, api.PhaseStage, api.PhaseSwitch)
+	return r.isOrdered() && earlier != nil && earlier.isOrdered() && earlier.OrderDeadline.Before(r.OrderDeadline)
+}
+
 // startOrderedEmergency needs no switch if the active key is newer than the order.
 func (m *Machine) startOrderedEmergency(r *Rollover, now time.Time) {
 	if active := m.findKeyInState(api.KeyActive); active == nil || r.mayRetireKey(active) {

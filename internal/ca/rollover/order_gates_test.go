@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -123,4 +124,34 @@ func TestOrderDrainsTheNextKeyOfAnExternalRouter(t *testing.T) {
 		h.checkPublished(nextSKI, false)
 		h.checkPublished(h.oldSKI, false)
 	}
+}
+
+func TestOrderedDrainWaitsFromTheSwitchOfARouterThatHasMissedIt(t *testing.T) {
+	h := addOrder(newHarness(t), 10*testCycle)
+	h.Policy.HasStandardView, h.unreachable, h.nonReportingCount = true, true, 1
+	h.router.SigningSKI = model.SKI{} // No reporting router has its routes.
+	h.followLedger()
+	h.runFor(3*testCycle, testCycle/10)
+	h.unblockAll()
+	h.runFor(2*testCycle-time.Second, testCycle/10)
+	h.checkPublished(h.oldSKI, true)
+	h.runFor(2*time.Second, time.Second)
+	h.checkPublished(h.oldSKI, false)
+}
+
+func TestLaterOrderKeepsTheStagedKeyOfAnEarlierOne(t *testing.T) {
+	h := newOrderHarness(t)
+	h.nonReportingCount = 1
+	h.followLedger()
+	stagedSKI := h.GetStatus(h.now).StandbySKI
+	h.runFor(testCycle*19/10, testCycle/10)
+	h.recorded = h.recorded.ApplyEntries(
+		ledger.Entry{Kind: ledger.KindReplacementOrdered, ID: "later", Time: h.now, ExpiresAt: h.now.Add(9 * testCycle), Actor: "federation"})
+	h.followLedger()
+	h.runUntil(h.deadline)
+	require.Equal(t, stagedSKI, h.router.SigningSKI)
+	h.runFor(6*testCycle, testCycle/10)
+	h.checkPhase("later-r1", api.PhaseDone)
+	h.checkPublished(stagedSKI, false)
+	require.Zero(t, h.countEvents(api.EventGateOverridden))
 }

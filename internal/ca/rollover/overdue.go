@@ -13,12 +13,16 @@ import (
 // No rollover starts before Recover, which needs the lease, and so the key store and the repository's leader. A revocation record needs
 // neither. An emergency that has waited for as long as its drain may take therefore revokes its keys without a switch.
 
+// maxRecoveryDuration is the time that a start gets for Recover, which lets an overdue emergency switch the router first.
+const maxRecoveryDuration = 5 * time.Second
+
 // computeRecoveryDeadline returns until when the expedited emergency r waits for Recover.
 func (m *Machine) computeRecoveryDeadline(r *Rollover) time.Time {
 	if r.Quarantine {
 		return r.RequestedAt
 	}
-	return clock.SelectLater(r.RequestedAt, m.startedAt).Add(m.Policy.Cycle.EmergencyDrainTimeout())
+	timeout := m.Policy.Cycle.EmergencyDrainTimeout()
+	return clock.SelectLater(r.RequestedAt.Add(timeout), m.startedAt.Add(min(timeout, maxRecoveryDuration)))
 }
 
 // ListOverdueRevocations returns the revocations for which the driver must obtain a record. The state may be outdated, so

@@ -100,6 +100,9 @@ func describeSigner(rollover api.Rollover) string {
 
 // describeDrainResult gives a re-sign time only if the routers confirmed the end of the re-sign.
 func describeDrainResult(rollover api.Rollover) string {
+	if rollover.SwitchResult == api.SwitchUnreachable && rollover.DrainResult != api.DrainUnconfirmed {
+		return "no re-sign"
+	}
 	switch rollover.DrainResult {
 	case api.DrainStalled:
 		return fmt.Sprintf("drain stalled and ended after %.1f s", rollover.ResignSeconds)
