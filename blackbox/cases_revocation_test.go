@@ -50,6 +50,7 @@ var revocationCases = []faultCase{
 		l.waitForListeners("ca:64500")
 		l.expectSigningOfA()
 		l.requireRollover("a", "")
+		l.expectState("a rollover replaces a key that only routers know as revoked", "d", uncoveredPrefix, stateSigned, 2*l.Cycle)
 		l.claimRevocations(ski)
 		l.expectKeyUnused(ski, start)
 	}},

@@ -12,7 +12,7 @@ get_version() {
 	if tag=$(git describe --tags --match 'v[0-9]*' 2>/dev/null); then
 		echo "${tag#v}" | tr - +
 	else
-		echo "0.4.0~git$(git rev-list --count HEAD).$(git rev-parse --short HEAD)"
+		echo "0.5.0~git$(git rev-list --count HEAD).$(git rev-parse --short HEAD)"
 	fi
 }
 
