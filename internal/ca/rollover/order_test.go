@@ -97,6 +97,7 @@ func TestOrderEndsASwitchAtItsDeadlineDuringACallToTheRouter(t *testing.T) {
 	h.followLedger()
 	h.unreachable = true
 	h.runUntil(h.deadline.Add(-time.Second))
+	h.checkPhase(orderedID, api.PhaseDrain)
 	h.checkPublished(h.oldSKI, true)
 	h.now = h.deadline
 	h.Advance(h.now)

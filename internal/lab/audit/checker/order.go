@@ -8,7 +8,6 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/ledger"
-	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
@@ -102,7 +101,7 @@ func (c *RouterChecker) checkOverdueKeys(view *transition.Event) {
 }
 
 // findOrderedStart returns the time from which the deadlines of an emergency count for r, which is part of an order.
-// That is the order's request, unless an input of the lab or a router that cannot report can have held a gate, which then waits
+// That is the order's request, unless an input of the lab or an external router can have held a gate, which then waits
 // until the order's deadline.
 func (h *History) findOrderedStart(r *rollover, end time.Time) time.Time {
 	index := slices.IndexFunc(h.orders, func(order *ledger.Order) bool { return order.ID == r.Order })
@@ -111,7 +110,7 @@ func (h *History) findOrderedStart(r *rollover, end time.Time) time.Time {
 	}
 	order := h.orders[index]
 	end = cmp.Or(r.RevocationAcknowledgedAt, clock.SelectEarlier(end, r.endedAt))
-	if h.routers[r.Router] == nil || r.DrainResult == api.DrainUnconfirmed || h.mayHaveHeldGates(order.Request.At, end) {
+	if h.hasExternalRouter(r) || h.mayHaveHeldGates(order.Request.At, end) {
 		return clock.SelectLater(r.StartedAt, order.Deadline.Add(-time.Duration(emergencyRevocationCycles*float64(h.cycle))))
 	}
 	if slices.ContainsFunc(h.rolloversByRouter[r.Router], func(other *rollover) bool {
@@ -120,6 +119,11 @@ func (h *History) findOrderedStart(r *rollover, end time.Time) time.Time {
 		return r.StartedAt // It has waited for that emergency.
 	}
 	return order.Request.At
+}
+
+// hasExternalRouter reports whether the order of r also concerns a router that is not one of the lab's, and so cannot report.
+func (h *History) hasExternalRouter(r *rollover) bool {
+	return slices.ContainsFunc(h.rollovers, func(other *rollover) bool { return other.Order == r.Order && h.routers[other.Router] == nil })
 }
 
 // mayHaveHeldGates reports whether the lab's caches poll, or whether a fault, an injected UPDATE or a command to a router can have
