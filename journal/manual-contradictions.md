@@ -60,8 +60,8 @@ Where the product loses data against the stronger statement, that statement stay
 
 | No. | Topic | Verdict |
 |---|---|---|
-| 1 | 6 minutes, or 1 + 1 + 5 | The limit holds: `computeEmergencyDrainLimit` shortens the drain. The runbook's row on the drain is the incomplete one. |
-| 2 | The next standby | `computeStandbyTime` publishes it 10 seconds after the switch. The same row is the false one. |
+| 1 | 6 minutes, or 1 + 1 + 5 | The limit holds: `computeEmergencyDrainLimit` shortens the drain. The runbook now says so. |
+| 2 | The next standby | `computeStandbyTime` publishes it 10 seconds after the switch. The runbook was outdated, and is corrected. |
 | 3 | "Waits as long as it must" | **Open.** An overridden gate can lose routes, which P2 lists as exceptions. `majority_silent` does hold a drain without a limit, and the paragraph on overrides now says so. |
 | 4 | P2 "cut off or not" | **Open.** A skipped router has 15 minutes from the revocation. Keeping the key for longer would break P4. |
 | 5 | No recovery undoes a revocation | **Open.** It is lost if every copy is, and no design can restore it then. |
