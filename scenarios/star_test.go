@@ -53,6 +53,11 @@ func initStar(t *testing.T, isExtended bool, initArguments ...string) *starLab {
 	if slices.Contains(initArguments, "--route-reflectors") {
 		files["routers.csv"] = strings.Replace(files["routers.csv"], "\n", "\n0-reflector,64501,true\n1-reflector,64501,true\n", 1)
 	}
+	return initLabWithFiles(t, files, initArguments...)
+}
+
+// initLabWithFiles adds the prefixes of AS64500 to the files of a topology.
+func initLabWithFiles(t *testing.T, files map[string]string, initArguments ...string) *starLab {
 	for index := range starPrefixCount {
 		files["pfx2as.txt"] += fmt.Sprintf("10.0.%d.0\t24\t64500\n", index)
 	}

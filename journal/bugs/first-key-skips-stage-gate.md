@@ -15,5 +15,6 @@ Keeping the gate closed until the sessions are known was rejected: one peer that
 **Cost.** In a federation with another vendor's router or a silent one, a new router starts BGP after `view_wait` instead of at once, and is unsigned until its island is known.
 
 **Remainder.** Another vendor's router that no CA has enrolled, and whose only Pathseal peer is the starting router, is unknown until their first session.
+The script `first-key-precedes-unenrolled-peer` shows it. Opening the sessions before the first key would fix it, and make every new lab with such a peer wait two cycles for its keys.
 
 **Test.** `TestStageGateOfAStartingSignerCoversEveryIsland`, `TestStartingRouterReportsPendingSessionsUntilEachPeerHasConnected`.

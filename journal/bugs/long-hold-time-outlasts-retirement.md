@@ -1,6 +1,6 @@
 # Open bug: a long hold time outlasts a retirement
 
-A model review found it. A router advertises a retired route to its legacy peers for 1.5 cycles. If it hangs just before that ends, they keep the route for
+A model review found it, and a model tester again as `legacy-router-outlasts-retired-key`. A router advertises a retired route to its legacy peers for 1.5 cycles. If it hangs just before that ends, they keep the route for
 the hold time and up to 1.5 restart times more. The configuration allows two cycles for that sum, and P4 leaves only half of one.
 At a cycle and a hold time of 10 s, [the script](../../knownissues/scripts/long-hold-time-outlasts-retirement) measured 2.3 cycles, and 1.5 without the hang.
 
