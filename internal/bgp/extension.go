@@ -31,6 +31,8 @@ const (
 	// FeatureRetainsRoutes means that the router retains its peer's routes, and will do so for twice its restart time or until End-of-RIB.
 	// It describes the sender alone.
 	FeatureRetainsRoutes Features = 0x80000
+	// FeatureAwaitsTables means that the router has restarted, and withholds End-of-RIB. It outlasts the Restart State bit.
+	FeatureAwaitsTables Features = 0x400000
 	// FeatureRetiredKeys means that the router can tell a retired key from a revoked one, and so takes its routes signed.
 	FeatureRetiredKeys Features = 0x4000
 	// FeatureRelayOnly means that the router signs, and obeys FeatureRequiresBGPsec.

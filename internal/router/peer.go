@@ -77,6 +77,8 @@ type link struct {
 	relay       linkRelay
 	missingKeys *missingKeyExchange
 	round       roundState
+	// refreshRequested signals a ROUTE-REFRESH from the peer.
+	refreshRequested chan struct{}
 }
 
 func (r *router) newPeer(tx *rib.Tx, settings *PeerConfig) *peer {
@@ -105,6 +107,9 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 		GracefulRestart: true, Restarting: r.restarted && !isClosed(r.advertising), RestartTime: r.config.RestartTime.Duration(),
 		RestartFamilies:     families,
 		ForwardingPreserved: selectFamilies(r.kernel.isForwardingPreserved || p.sessions.Load().establishedCount > 0),
+	}
+	if r.restarted && !r.endOfRIBGates.isOpenForAll() {
+		capabilities.Features |= bgp.FeatureAwaitsTables
 	}
 	if p.promisesRetention() {
 		capabilities.Features |= bgp.FeatureRetainsRoutes
@@ -159,6 +164,7 @@ func (p *peer) Serve(session *bgp.Session) error {
 		}
 	})
 	writer.Go(current.runRelay)
+	writer.Go(current.requestReplacements)
 	writer.Go(current.exchangeMissingKeys)
 	session.Close(current.readMessages())
 	writer.Wait()
@@ -178,6 +184,7 @@ func (l *link) handleMessage(message bgp.Message) error {
 	if message.Type == bgp.TypeRouteRefresh {
 		if _, isKnown := bgp.ParseRouteRefresh(message.Body); isKnown {
 			l.peer.scheduleRefresh()
+			notify.Send(l.refreshRequested)
 		}
 	}
 	return nil
@@ -254,7 +261,7 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 	r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) {
 		sender := r.egress.AddSender(tx, session, p.receiver.Source(), exportPolicy)
 		started = &link{peer: p, session: session, sender: sender, ended: make(chan struct{}),
-			relay: p.newLinkRelay(session), missingKeys: newMissingKeyExchange()}
+			relay: p.newLinkRelay(session), missingKeys: newMissingKeyExchange(), refreshRequested: make(chan struct{}, 1)}
 		p.receiver.ExpectTable(session)
 		r.stations.AddSession(tx, &station.Session{
 			Session: session, ASN: p.config.ASN, Source: p.receiver.Source(), AwaitsTable: p.receiver.AwaitsEndOfRIB,

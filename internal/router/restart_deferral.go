@@ -269,8 +269,8 @@ func (l *link) needsFallbackRestart() bool {
 
 // getEndOfRIBGate returns the channel that is closed when the session may carry End-of-RIB.
 func (l *link) getEndOfRIBGate() <-chan struct{} {
-	if l.isRetainedByPeer() {
-		return l.peer.router.retainingPeerGates.endOfRIB
+	if l.needsLateDeferral() {
+		return l.peer.router.retainingPeerGates.lateEndOfRIB.getGate(l)
 	}
 	return l.peer.router.endOfRIBGates.getGate(l)
 }
@@ -284,6 +284,11 @@ func (p *peer) isOpeningSession() bool {
 
 // deferAdvertising closes r.advertising and opens r.endOfRIBGates. At a first start it does so at once.
 func (r *router) deferAdvertising(ctx context.Context) {
+	r.runDeferral(ctx, clock.Now(), r.restarted, &r.endOfRIBGates, r.signals.session)
+}
+
+// runDeferral opens gates, at once unless awaitsTables. It polls, and also checks at each signal of changed, which may be nil.
+func (r *router) runDeferral(ctx context.Context, start time.Duration, awaitsTables bool, gates *endOfRIBGates, changed <-chan struct{}) {
 	deferral := newRestartDeferral(r.config.ConnectRetry.Duration(), r.config.RestartTime.Duration(), time.Duration(r.cycle))
 	if r.config.BGPsec {
 		deferral.legacyLimit = model.ComputeDeferralLimit(r.cycle.FreshnessLimit(), r.config.HoldTime.Duration(), r.config.RestartTime.Duration())
@@ -292,10 +297,10 @@ func (r *router) deferAdvertising(ctx context.Context) {
 	var announcers sync.WaitGroup
 	defer announcers.Wait()
 	defer stopAnnouncing()
-	for start := clock.Now(); ; {
+	for {
 		openedCount := len(deferral.earlyLinks)
 		mayAdvertise, isComplete := true, true
-		if r.restarted {
+		if awaitsTables {
 			mayAdvertise, isComplete = deferral.advance(r.readAwaitedTables(), clock.Now()-start)
 		}
 		startsAdvertising := mayAdvertise && !isClosed(r.advertising)
@@ -310,13 +315,13 @@ func (r *router) deferAdvertising(ctx context.Context) {
 			announcers.Go(func() { current.announceRound(announceContext, round) })
 		}
 		for _, early := range deferral.earlyLinks[openedCount:] {
-			close(r.endOfRIBGates.getGate(early))
+			close(gates.getGate(early))
 		}
 		if isComplete {
-			r.endOfRIBGates.openAllGates()
+			gates.openAllGates()
 		}
-		if r.restarted {
-			r.openRetainingPeerGates(isComplete)
+		if awaitsTables {
+			r.openRetainingPeerGate(isComplete)
 		}
 		if startsAdvertising {
 			close(r.advertising)
@@ -332,7 +337,7 @@ func (r *router) deferAdvertising(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-r.signals.session:
+		case <-changed:
 		case <-time.After(deferralPollInterval):
 		}
 	}

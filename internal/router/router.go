@@ -174,6 +174,7 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 			r.viewClient.RequestQuery()
 			notify.Send(r.signals.fallback)
 		},
+		IsRelayOnly:  isRelayOnly,
 		OnEndOfRIB:   func() { notify.Send(r.signals.session) },
 		BeforeCommit: func(tx *rib.Tx) { r.views.recordStaleness(tx) },
 	})

@@ -39,7 +39,7 @@ func (r *router) runSpeaker(ctx context.Context) error {
 	var deferral sync.WaitGroup
 	defer deferral.Wait()
 	if deferredAt := clock.Now(); !r.restarted {
-		deferral.Go(func() { r.deferForRetainingPeers(ctx, deferredAt) })
+		deferral.Go(func() { r.runLateDeferral(ctx, deferredAt) })
 	}
 	r.deferAdvertising(ctx)
 	for ctx.Err() == nil {

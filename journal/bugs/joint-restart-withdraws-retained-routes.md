@@ -6,10 +6,10 @@ A router that restarted with an empty data directory made its peers drop all of 
 **Cause.** A restarted router advertised its partial table after 10 to 20 s. A provisional route replaced the retained one, and was then withdrawn. Without its data directory, a router took the start for a first one.
 
 **Fix.** A router sets `FeatureRetainsRoutes` in its OPEN if it has the peer's routes, none of them invalid, can keep them for two restart times, and is in no deferral of its own.
-Such a peer gets routes only when the table is complete, after `restart_time`, or once a drain has started, because the retained routes may then need re-signs.
+Such a peer gets routes only when the table is complete, after `restart_time`, or once [the retained routes need replacements](restarted-router-withholds-unsigned-routes.md).
 
 With an empty data directory, own routes in the kernel's table prove a restart. A router without `kernel_table` has no forwarding state to lose, so it sets the Forwarding State bit,
-and defers only the sessions with that feature. A real first start waits for nothing.
+and defers only the sessions with that feature or with a restarted Pathseal peer. A real first start waits for nothing.
 
 | Other option | Why not |
 |---|---|

@@ -50,6 +50,8 @@ type Options struct {
 	GetValidator        func() Validator
 	// OnPending follows each batch that stored pending routes.
 	OnPending func(*Receiver)
+	// IsRelayOnly reports whether a session with a Pathseal peer carries no routes, and so no End-of-RIB.
+	IsRelayOnly func(*bgp.Session) bool
 	// OnEndOfRIB follows each End-of-RIB.
 	OnEndOfRIB func()
 	// BeforeCommit starts each transaction that stores routes.

@@ -13,6 +13,14 @@ func (r *Receiver) exceedsPrefixLimit(tx *rib.ReadTx) bool {
 	return limit > 0 && counts.PrefixCount-counts.RetainedCount-counts.LoopCount > limit
 }
 
+// areAllRoutesWithinLimit also counts the retained routes, so that a series of restarts cannot accumulate them.
+func (r *Receiver) areAllRoutesWithinLimit() bool {
+	var counts rib.SourceCounts
+	r.table.Read(func(tx *rib.ReadTx) { counts = tx.GetCounts(r.source) })
+	limit := int(r.maxPrefixCount.Load())
+	return limit == 0 || counts.PrefixCount-counts.LoopCount <= limit
+}
+
 // SetKeepsLoops makes the table store the routes with a loop that arrive from now on, as rejected ones.
 func (p *Pipeline) SetKeepsLoops(keepsLoops bool) { p.keepsLoops.Store(keepsLoops) }
 

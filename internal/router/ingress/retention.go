@@ -98,7 +98,7 @@ func (r *Receiver) EndSession() {
 			timeout = min(timeout, r.session.Remote.RestartTime)
 		}
 		// As in RFC 8538 section 4.1, a further restart keeps the retained routes, and also their deadline.
-		isContinued := r.IsRetaining() && isPathseal(r.session) && AllowsRetention(r.session) &&
+		isContinued := r.IsRetaining() && isPathseal(r.session) && AllowsRetention(r.session) && r.areAllRoutesWithinLimit() &&
 			r.retention.isDeadlineStrict && r.retention.deadline-clock.Now() >= 2*timeout
 		// The peer may close a connection that is established here to resolve a collision. That is no second restart.
 		if r.IsRetaining() && !isContinued && r.GetUpdateCount() == r.retention.initialUpdateCount &&
@@ -210,7 +210,7 @@ func (r *Receiver) setRetentionTimer(timeout time.Duration) {
 				return
 			}
 			extension := min(r.pipeline.options.RestartTime, r.retention.deadline-clock.Now())
-			isAwaitingTables := r.session != nil && isPathseal(r.session)
+			isAwaitingTables := r.session != nil && isPathseal(r.session) && !r.pipeline.options.IsRelayOnly(r.session)
 			if count := r.countRetainedRoutes(); count > 0 && (count < previousCount || isAwaitingTables) && extension > 0 {
 				r.setRetentionTimer(extension)
 			} else {
