@@ -37,6 +37,8 @@ func (s *clientSession) markUnansweredQuery(err error) error {
 type versionState struct {
 	// cause is the error because of which the current or latest session has offered less than latestVersion, or nil.
 	cause error
+	// isBaseLowered means that the latest complete transfer had a cause.
+	isBaseLowered bool
 	// highest is the highest version of a complete transfer.
 	highest uint8
 	// retryDelay is the lifetime of the latest session whose version was lowered without a refusal by the cache.
@@ -45,7 +47,7 @@ type versionState struct {
 
 // recordTransfer returns the Update.VersionError of a transfer in version.
 func (v *versionState) recordTransfer(version uint8) error {
-	v.highest = max(v.highest, version)
+	v.highest, v.isBaseLowered = max(v.highest, version), v.cause != nil
 	if version == latestVersion {
 		v.retryDelay = 0
 	}
@@ -70,7 +72,7 @@ func (c *Client) scheduleVersionRetry() time.Time {
 // version, so the first session with a standard cache has that of the previous transfer, unless an error had led to that version.
 func (c *Client) runHighestVersion(ctx context.Context) error {
 	version := uint8(latestVersion)
-	if c.base != nil && c.options.PlainTCP && c.versions.cause == nil {
+	if c.base != nil && c.options.PlainTCP && !c.versions.isBaseLowered {
 		version = c.base.Version
 	}
 	c.versions.cause = nil

@@ -46,6 +46,20 @@ func TestClientOffersVersionOneAfterARefusalInVersionZero(t *testing.T) {
 	acceptQuery(t, listener, typeSerialQuery, 1)
 }
 
+func TestFailedConnectionDoesNotMakeALoweredVersionPermanent(t *testing.T) {
+	client := NewClient(ClientOptions{PlainTCP: true, Cycle: time.Hour, Handler: newRecordingHandler()})
+	client.versions.cause = newError(CodeASPAProviderList, "malformed")
+	require.Error(t, client.versions.recordTransfer(1))
+	client.base = &Update{Version: 1}
+	client.options.DialRelay = func() (net.Conn, error) { return nil, net.ErrClosed }
+	require.ErrorIs(t, client.runHighestVersion(t.Context()), net.ErrClosed)
+
+	listener := openListener(t)
+	client.options.DialRelay, client.options.Address = nil, listener.Addr().String()
+	runInBackground(t, client.Run)
+	acceptQuery(t, listener, typeResetQuery, 2)
+}
+
 func TestClientReturnsToTheLatestVersionAfterAnError(t *testing.T) {
 	t.Parallel()
 	for name, fail := range map[string]func(*scriptedPeer){
