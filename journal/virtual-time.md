@@ -46,6 +46,8 @@ The divergent log has the timestamp of the original failure, to the nanosecond. 
 A collection empties each `sync.Pool`, and a refill can draw map seeds. Its trigger was the heap's size, which differed by 10 to 80 kB between runs, against
 a growth of about 3 MB between two checks. No failure was traced to that. The trigger is now the sum of the requested sizes, which differed by at most 1 kB in four intervals of
 five, and by 66 kB in one, for an unknown reason. So a scenario that comes that close to the threshold can still have two logs.
+After one more untraced failure, only every 16th check collects at that threshold, which should make that 16 times rarer. Keeping the pools through collections did not help:
+with the threshold varied on purpose, two of three pairs of logs still differed.
 
 ## Speed
 

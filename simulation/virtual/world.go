@@ -21,6 +21,9 @@ const (
 	initialUptime = 30 * 24 * time.Hour
 	// minGarbageBytes is how much may be allocated between two collections, unless the live heap is larger.
 	minGarbageBytes = 96 << 20
+	// checksPerCollection is how many heap checks share one chance to collect at that limit; the others need twice as much.
+	// The allocated bytes differ slightly between two runs, and each chance near the limit could fall differently.
+	checksPerCollection = 16
 	heapCheckPeriod = time.Second
 )
 
@@ -56,9 +59,15 @@ func collectGarbage() {
 	debug.SetGCPercent(-1)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	var previousBytes uint64
-	for range time.Tick(heapCheckPeriod) {
+	ticks := time.Tick(heapCheckPeriod)
+	for checkCount := 1; ; checkCount++ {
+		<-ticks
 		metrics.Read(samples)
-		if allocatedBytes := getAllocatedBytes(); allocatedBytes-previousBytes > max(samples[0].Value.Uint64(), minGarbageBytes) {
+		limit := max(samples[0].Value.Uint64(), minGarbageBytes)
+		if checkCount%checksPerCollection != 0 {
+			limit *= 2
+		}
+		if allocatedBytes := getAllocatedBytes(); allocatedBytes-previousBytes > limit {
 			previousBytes = allocatedBytes
 			runtime.GC()
 		}
