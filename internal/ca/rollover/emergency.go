@@ -112,9 +112,9 @@ func (s *State) hasQueuedQuarantine() bool {
 	return findFirst(s.Rollovers, func(r *Rollover) bool { return r.Quarantine && r.Phase == api.PhaseQueued }) != nil
 }
 
-func (s *State) hasQueuedEmergency() bool {
-	return slices.ContainsFunc(s.Rollovers, func(r *Rollover) bool {
-		return r.Emergency && r.Phase == api.PhaseQueued && !s.awaitsEarlierOrder(r)
+func (m *Machine) hasQueuedEmergency() bool {
+	return slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool {
+		return r.Emergency && r.Phase == api.PhaseQueued && !m.isOrderWaiting(r)
 	})
 }
 

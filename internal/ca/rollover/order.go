@@ -115,10 +115,18 @@ func (m *Machine) applyOrderDeadlines() {
 	}
 }
 
-// awaitsEarlierOrder reports whether the order r lets another finish its switch, whose deadline would leave no time to stage a new key.
-func (s *State) awaitsEarlierOrder(r *Rollover) bool {
-	earlier := s.findRolloverInPhase(api.PhasePublish, api.PhaseStage, api.PhaseSwitch)
-	return r.isOrdered() && earlier != nil && earlier.isOrdered() && earlier.OrderDeadline.Before(r.OrderDeadline)
+// isOrderWaiting reports whether the order r stays queued. It must not pre-empt an expedited emergency. Nor does it pre-empt an order with
+// an earlier deadline, if that deadline would leave less time to stage a new key than r has after that order's switch.
+func (m *Machine) isOrderWaiting(r *Rollover) bool {
+	earlier := m.findRolloverInPhase(api.PhasePublish, api.PhaseStage, api.PhaseSwitch)
+	if !r.isOrdered() || earlier == nil || !earlier.isOrdered() {
+		return r.isOrdered() && m.isRevokingExpedited()
+	}
+	var remainingStage time.Duration
+	if earlier.Phase != api.PhaseSwitch {
+		remainingStage = max(earlier.StartedAt.Add(m.Policy.Cycle.FreshnessLimit()).Sub(r.RequestedAt), 0)
+	}
+	return r.OrderDeadline.Sub(earlier.OrderDeadline) > remainingStage
 }
 
 // startOrderedEmergency needs no switch if the active key is newer than the order.

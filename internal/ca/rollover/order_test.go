@@ -189,3 +189,33 @@ func TestOrderKeepsTheRoutesSignedDuringASlowPublication(t *testing.T) {
 	h.unblockAll()
 	require.Equal(t, api.SwitchSigning, h.GetRollover(orderedID, h.now).SwitchResult)
 }
+
+// startTwoOrders returns an island of unknown extent, in which a second order has followed the first after delay.
+func startTwoOrders(t *testing.T, delay, secondDuration time.Duration) *orderHarness {
+	h := newOrderHarness(t)
+	h.nonReportingCount = 1
+	h.followLedger()
+	h.runFor(delay, testCycle/10)
+	h.recorded = h.recorded.ApplyEntries(
+		ledger.Entry{Kind: ledger.KindReplacementOrdered, ID: "later", Time: h.now, ExpiresAt: h.now.Add(secondDuration), Actor: "federation"})
+	h.followLedger()
+	return h
+}
+
+func TestQueuedOrderDoesNotPreemptAnEmergency(t *testing.T) {
+	h := startTwoOrders(t, testCycle/10, 9*testCycle)
+	h.checkPhase("later-r1", api.PhaseQueued)
+	h.startRequest(api.RolloverRequest{Emergency: true})
+	h.runFor(testCycle*6/10, testCycle/10)
+	h.checkPublished(h.oldSKI, false)
+	h.runFor(6*testCycle, testCycle/10)
+	h.checkPhase("later-r1", api.PhaseDone)
+}
+
+func TestOrderThatCloselyFollowsAnotherStagesItsKeyForTwoCycles(t *testing.T) {
+	h := startTwoOrders(t, testCycle/10, testPolicy.Cycle.DefaultOrderDuration())
+	h.runFor(4*testCycle, testCycle/10)
+	h.checkPhase("later-r1", api.PhaseDone)
+	require.Len(t, h.router.History, 2)
+	require.Zero(t, h.countEvents(api.EventGateOverridden))
+}

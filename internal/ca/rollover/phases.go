@@ -42,7 +42,7 @@ func (m *Machine) advanceQueued(r *Rollover, now time.Time) {
 		m.finishRollover(r, api.PhasePreempted, now)
 	case m.isQuarantineBinding, m.Quarantined && !r.Durable:
 		// A successor that found the quarantine in the record, but not this request, would revoke the new key.
-	case m.awaitsEarlierOrder(r):
+	case m.isOrderWaiting(r):
 	case r.isOrdered() && m.contact.attempted:
 		m.startOrderedEmergency(r, now)
 	case r.Emergency && m.contact.attempted:
