@@ -120,6 +120,9 @@ func openReplica(process *daemon.Daemon, settings *Config) (*replica, error) {
 		_ = storage.Close()
 		return nil, err
 	}
+	if err := storage.InvalidateBackups(disk); err != nil { // A replica with a full disk must start, and resume once there is space.
+		process.Logger.Warn("a restore in place of an earlier backup may not be recognized", "error", err)
+	}
 	r.storage = storage
 	r.transport = newTransport(r, settings.Replicas)
 	if err := r.openRevocations(settings.DataDirectory.String(), disk); err != nil {

@@ -10,9 +10,11 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/bbolt"
 	"golang.org/x/sys/unix"
 
 	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/repo/consensus"
 )
 
 const (
@@ -24,10 +26,8 @@ const (
 // stamp is an empty file that the database names by its result of getFileID. A restore can overwrite the database in place, but cannot
 // create a deleted stamp again with the same ID. A change time would also differ after chown, which must not stop the repository.
 type stamp struct {
-	path, id  string
-	createdAt time.Time
-	// isOnlyStamp means that the database has this stamp, and that the earlier ones are deleted.
-	isOnlyStamp bool
+	path, id   string
+	selectedAt time.Time
 }
 
 // getFileID returns the inode number of path and, where the file system records it, its creation time.
@@ -47,33 +47,87 @@ func (s *Store) listStampPaths() (paths []string) {
 	return paths
 }
 
-// isOriginal reports whether savedID, a metadata.FileID, is that of the directory's files. An earlier release wrote no stamp.
+// isOriginal reports whether savedID, a metadata.FileID, is that of the directory's files. An earlier release names no stamp.
 func (s *Store) isOriginal(savedID string) bool {
-	paths := s.listStampPaths()
-	return len(paths) == 0 && savedID == s.fileID || slices.ContainsFunc(paths, func(path string) bool {
+	return savedID == s.fileID || slices.ContainsFunc(s.listStampPaths(), func(path string) bool {
 		id, err := getFileID(path)
 		return err == nil && savedID == s.fileID+" "+id
 	})
 }
 
-// renewStamp creates a stamp for the first write after a start, and for the first after stampLifetime.
-func (s *Store) renewStamp() (err error) {
-	if s.stamp.id != "" && (!s.stamp.isOnlyStamp || time.Since(s.stamp.createdAt) < stampLifetime) {
+// InvalidateBackups makes every earlier backup of the directory count as a copy, even after a restore in place. disk is the result
+// of Open. A replica calls it at its start, since it can acknowledge revocation records without any SaveWrite.
+// The store remains usable after an error.
+func (s *Store) InvalidateBackups(disk consensus.DiskState) error {
+	disk.Entries = nil
+	write := &consensus.Write{DiskState: disk}
+	if s.saved.FileID == s.fileID {
+		if err := s.replaceDatabase(write); err != nil {
+			return err
+		}
+	}
+	if !disk.Intact {
 		return nil
 	}
-	next := stamp{path: filepath.Join(s.directory, stampPrefix+rand.Text()), createdAt: time.Now()}
-	if err = durable.WriteFile(next.path, nil, 0o600); err == nil {
-		next.id, err = getFileID(next.path)
+	return s.SaveWrite(write)
+}
+
+// replaceDatabase moves the database to a new inode, because the backups of an earlier release name no stamp that could be deleted.
+// The rename is durable before the next commit, which follows the first createStamp.
+func (s *Store) replaceDatabase(write *consensus.Write) (err error) {
+	path := filepath.Join(s.directory, databaseName)
+	nextPath := path + ".next"
+	defer os.Remove(nextPath) //nolint:errcheck // It exists only after a failure.
+	if err := s.database.View(func(transaction *bbolt.Tx) error { return transaction.CopyFile(nextPath, 0o600) }); err != nil {
+		return err
+	}
+	next := Store{directory: s.directory, saved: s.saved}
+	if next.database, err = openDatabase(nextPath); err != nil {
+		return err
+	}
+	if next.fileID, err = getFileID(nextPath); err == nil {
+		err = next.commitWrite(write, next.fileID)
 	}
 	if err == nil {
-		s.stamp = next
+		err = os.Rename(nextPath, path)
+	}
+	if err == nil {
+		*s, next = next, *s
+	}
+	return errors.Join(err, next.database.Close())
+}
+
+// createStamp returns the zero value with an error.
+func createStamp(directory string) (stamp, error) {
+	path := filepath.Join(directory, stampPrefix+rand.Text())
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return stamp{}, err
+	}
+	id, err := getFileID(path)
+	if err = errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(directory)); err != nil {
+		return stamp{}, errors.Join(err, os.Remove(path))
+	}
+	return stamp{path: path, id: id}, nil
+}
+
+// renewStamp creates a stamp for the first write after a start. The first write after stampLifetime takes the spare one.
+func (s *Store) renewStamp() (err error) {
+	var next stamp
+	if s.stamp.id == "" {
+		next, err = createStamp(s.directory)
+	} else if time.Since(s.stamp.selectedAt) >= stampLifetime && len(s.spareStamp) > 0 {
+		next, s.spareStamp = <-s.spareStamp, nil
+	}
+	if next.id != "" {
+		s.stamp, s.stamp.selectedAt = next, time.Now()
 	}
 	return err
 }
 
 // removeEarlierStamps must follow a write of the current one.
 func (s *Store) removeEarlierStamps() (err error) {
-	if s.stamp.isOnlyStamp {
+	if s.spareStamp != nil {
 		return nil
 	}
 	for _, path := range s.listStampPaths() {
@@ -81,6 +135,19 @@ func (s *Store) removeEarlierStamps() (err error) {
 			err = errors.Join(err, os.Remove(path))
 		}
 	}
-	s.stamp.isOnlyStamp = err == nil
+	if err == nil {
+		s.createSpareStamp()
+	}
 	return err
+}
+
+// createSpareStamp runs in the background, since its two flushes would double the duration of a write.
+func (s *Store) createSpareStamp() {
+	result, directory := make(chan stamp, 1), s.directory
+	s.spareStamp = result
+	go func() {
+		spare, _ := createStamp(directory) // After a failure the current stamp remains, and a later write tries again.
+		result <- spare
+		close(result)
+	}()
 }

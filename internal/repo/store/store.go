@@ -62,20 +62,16 @@ type Store struct {
 	database  *bbolt.DB
 	fileID    string
 	stamp     stamp
-	saved     metadata
+	// spareStamp delivers the successor of stamp. It is nil until the database names stamp and the earlier ones are deleted.
+	spareStamp chan stamp
+	saved      metadata
 }
 
 // Open reads directory, which the caller has locked. A directory without a database is a blank disk.
 func Open(directory string) (*Store, consensus.DiskState, error) {
 	var disk consensus.DiskState
 	path := filepath.Join(directory, databaseName)
-	var database *bbolt.DB
-	err := recoverCorruption(func() (err error) {
-		// bbolt disables read-ahead. Without MAP_POPULATE, loading the log after a reboot takes one disk read per page.
-		options := &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType, MmapFlags: unix.MAP_POPULATE}
-		database, err = bbolt.Open(path, 0o600, options)
-		return err
-	})
+	database, err := openDatabase(path)
 	if err != nil {
 		return nil, disk, fmt.Errorf("open %s: %w", path, err)
 	}
@@ -94,6 +90,16 @@ func Open(directory string) (*Store, consensus.DiskState, error) {
 	return store, disk, nil
 }
 
+func openDatabase(path string) (database *bbolt.DB, err error) {
+	err = recoverCorruption(func() (err error) {
+		// bbolt disables read-ahead. Without MAP_POPULATE, loading the log after a reboot takes one disk read per page.
+		options := &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType, MmapFlags: unix.MAP_POPULATE}
+		database, err = bbolt.Open(path, 0o600, options)
+		return err
+	})
+	return database, err
+}
+
 // recoverCorruption returns as an error the panic or memory fault with which bbolt reacts to a damaged page.
 func recoverCorruption(access func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
@@ -106,7 +112,12 @@ func recoverCorruption(access func() error) (err error) {
 }
 
 // Close closes the database.
-func (s *Store) Close() error { return s.database.Close() }
+func (s *Store) Close() error {
+	if s.spareStamp != nil {
+		<-s.spareStamp
+	}
+	return s.database.Close()
+}
 
 func (s *Store) readDisk(transaction *bbolt.Tx, disk *consensus.DiskState) (err error) {
 	bucket := transaction.Bucket([]byte(metadataBucket))

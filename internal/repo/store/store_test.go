@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -115,13 +116,48 @@ func TestDirectoryThatIsRestoredInPlaceIsNotIntact(t *testing.T) {
 	require.False(t, readDirectory(t, store.directory).Intact)
 }
 
-func TestDirectoryOfAnEarlierReleaseIsIntactWithoutAStamp(t *testing.T) {
+func TestStartInvalidatesTheBackupsOfEveryRelease(t *testing.T) {
+	for _, isEarlierRelease := range []bool{false, true} {
+		store, disk := createStore(t)
+		if isEarlierRelease { // It follows a downgrade, so a stamp remains.
+			require.NoError(t, store.commitWrite(&consensus.Write{DiskState: disk}, store.fileID))
+		}
+		require.NoError(t, store.Close())
+		directory, backupDirectory := store.directory, t.TempDir()
+		require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(directory)))
+		startReplica := func() consensus.DiskState {
+			store, loaded, err := Open(directory)
+			require.NoError(t, err)
+			require.NoError(t, store.InvalidateBackups(loaded))
+			require.NoError(t, store.Close())
+			return readDirectory(t, directory)
+		}
+		require.Equal(t, disk, startReplica())
+
+		for _, path := range store.listStampPaths() {
+			if _, err := os.Stat(filepath.Join(backupDirectory, filepath.Base(path))); err != nil {
+				require.NoError(t, os.Remove(path))
+			}
+		}
+		for _, file := range testutil.Must(os.ReadDir(backupDirectory)) {
+			content := testutil.Must(os.ReadFile(filepath.Join(backupDirectory, file.Name())))
+			require.NoError(t, os.WriteFile(filepath.Join(directory, file.Name()), content, 0o600))
+		}
+		disk.Intact = false
+		require.Equal(t, disk, startReplica())
+	}
+}
+
+func TestWriteAfterTheStampLifetimeTakesTheSpareStamp(t *testing.T) {
 	store, disk := createStore(t)
-	require.NoError(t, store.commitWrite(&consensus.Write{DiskState: disk}, store.fileID))
+	testutil.WaitUntil(t, time.Minute, "the spare stamp exists", func() bool { return len(store.spareStamp) > 0 })
+	earlierPaths, earlierPath := store.listStampPaths(), store.stamp.path
+	store.stamp.selectedAt = time.Now().Add(-stampLifetime)
+	require.NoError(t, store.SaveWrite(&consensus.Write{DiskState: disk}))
 	require.NoError(t, store.Close())
-	require.False(t, readDirectory(t, store.directory).Intact, "a later start has left its stamp")
-	require.NoError(t, os.Remove(store.stamp.path))
-	require.True(t, readDirectory(t, store.directory).Intact)
+	require.Contains(t, earlierPaths, store.stamp.path)
+	require.NoFileExists(t, earlierPath)
+	require.Equal(t, disk, readDirectory(t, store.directory))
 }
 
 func TestCorruptionAndUnknownVersionAreRefused(t *testing.T) {
