@@ -75,6 +75,7 @@ func (s *revocationStore) addRenewedBatch(batch revocation.Batch) {
 	if records, _ := revocation.ParseRecords(batch.Records); len(records) > 0 {
 		frame, _ := json.Marshal(batch) // A batch holds only bytes.
 		s.file.AppendFrame(frame)
+		s.renewedCount.Add(1)
 		next, _ := s.log.AppendRecords(records)
 		s.log = new(*next) // A new address makes a compaction in progress start again.
 	}

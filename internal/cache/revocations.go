@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
@@ -33,6 +34,8 @@ type revocationStore struct {
 	log   *revocation.Log
 	// keptCount is the number of records after the last compaction, or 0.
 	keptCount int
+	// renewedCount counts the calls of addRenewedBatch that have added a frame.
+	renewedCount atomic.Uint64
 }
 
 // storedBatch is one frame of the file.
@@ -101,11 +104,16 @@ func (s *revocationStore) readBatches(isSelected func(*revocation.Record) bool) 
 	return slices.DeleteFunc(batches, isOmitted), err
 }
 
-// findBatches returns the saved batches that have a key of records. It also returns an error if others may still be unsaved.
-func (s *revocationStore) findBatches(records revocation.Set) ([]storedBatch, error) {
+// checkSaved returns an error, without waiting, if a batch is not on disk yet.
+func (s *revocationStore) checkSaved() error {
 	noWait, cancel := context.WithCancel(context.Background())
 	cancel()
-	saveErr := s.file.WaitUntilSaved(noWait)
+	return s.file.WaitUntilSaved(noWait)
+}
+
+// findBatches returns the saved batches that have a key of records. It also returns an error if others may still be unsaved.
+func (s *revocationStore) findBatches(records revocation.Set) ([]storedBatch, error) {
+	saveErr := s.checkSaved()
 	stored, err := s.readBatches(func(record *revocation.Record) bool { return records.FindRecord(record.KeyID) != nil })
 	if len(buildLog(stored).ListUncovered(records)) > 0 {
 		err = cmp.Or(err, saveErr)

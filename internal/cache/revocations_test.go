@@ -135,6 +135,14 @@ func TestRoutersGetTheBatchOfARevocationOnlyWhileItsKeyIsPublished(t *testing.T)
 		require.Len(t, distributor.batches, 1)
 		require.Equal(t, f.keys[0], distributor.batches[0].Records[0].SKI)
 
+		f.records.addRenewedBatch(revocation.Batch{
+			Records: revocation.AppendRecords(nil, distributor.batches[0].Records), Signatures: make([]revocation.Signature, 1)})
+		require.False(t, distributor.updateBatches(), "the renewed batch is not saved yet")
+		require.NoError(t, f.records.file.Flush())
+		require.True(t, distributor.updateBatches())
+		require.Len(t, distributor.batches, 2)
+		require.False(t, distributor.updateBatches())
+
 		f.members[0].removeRouterKey(f.keys[0])
 		f.publishPoint(f.members[0].reissueManifest(testLifetime))
 		f.expectKeysAfter(time.Second)

@@ -18,6 +18,8 @@ type batchDistributor struct {
 	// candidates is the last result of listWithheldRecords, and distributed the records for which batches was read.
 	candidates, distributed revocation.Set
 	batches                 revocation.HeldBatches
+	// renewedCount is that of the store for which batches was read.
+	renewedCount uint64
 }
 
 func (d *batchDistributor) run(ctx context.Context) {
@@ -50,14 +52,18 @@ func (d *batchDistributor) updateBatches() bool {
 	records := slices.DeleteFunc(slices.Clone(d.candidates), func(record *revocation.Record) bool {
 		return previous.FindRecord(record.KeyID) == nil
 	})
-	if slices.Equal(records, d.distributed) {
+	renewedCount := d.store.renewedCount.Load()
+	if d.store.checkSaved() != nil { // findBatches reads only the disk.
+		renewedCount = d.renewedCount
+	}
+	if slices.Equal(records, d.distributed) && renewedCount == d.renewedCount {
 		return false
 	}
 	stored, err := d.store.findBatches(records)
 	if err != nil { // The store's alarm reports a failing disk.
 		return false
 	}
-	d.batches, d.distributed = d.batches.SelectBatches(records), records
+	d.batches, d.distributed, d.renewedCount = d.batches.SelectBatches(records), records, renewedCount
 	for _, batch := range stored {
 		d.batches = d.batches.AddBatch(batch.encoded, time.Now())
 	}
