@@ -87,6 +87,7 @@ func (s *serverSession) computeExpireSeconds(current *snapshot) uint32 {
 }
 
 func (s *serverSession) handleRequests() error {
+	defer s.shareHeldKeysAtClose()
 	for {
 		message, err := s.readPDU()
 		if err != nil {

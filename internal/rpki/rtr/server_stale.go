@@ -35,7 +35,7 @@ func (s *serverSession) findStaleRevocation(query pdu) *snapshot {
 }
 
 // shareHeldKeys carries s.heldKeys over a reconnection. After No Data Available a router sends only Reset Queries
-// (RFC 8210 section 8.4), which name no earlier data. A Pathseal router repeats its Serial Query instead, and so leaves no entry.
+// (RFC 8210 section 8.4), which name no earlier data.
 func (s *serverSession) shareHeldKeys() {
 	remote, isTCP := s.connection.RemoteAddr().(*net.TCPAddr)
 	if !isTCP {
@@ -46,5 +46,14 @@ func (s *serverSession) shareHeldKeys() {
 		s.server.heldKeysByAddress.Store(address, s.heldKeys)
 	} else if keys, isFound := s.server.heldKeysByAddress.Load(address); isFound {
 		s.heldKeys = keys.([]Key)
+	}
+}
+
+// shareHeldKeysAtClose covers a connection that ends between No Data Available and the first Reset Query.
+func (s *serverSession) shareHeldKeysAtClose() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.sentSnapshot == nil && s.heldKeys != nil && s.getSnapshot() == nil {
+		s.shareHeldKeys()
 	}
 }

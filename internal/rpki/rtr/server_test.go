@@ -123,6 +123,26 @@ func TestStaleServerAnswersAResetQueryOnlyToWithdrawARevokedKey(t *testing.T) {
 	expectNoData(reconnected)
 }
 
+func TestStaleServerWithdrawsAKeyAfterAReconnectionBeforeTheFirstResetQuery(t *testing.T) {
+	server, address := startServer(t, ServerOptions{SessionID: 7})
+	data := createData(1, 2)
+	data.ReadAt -= 2 * server.options.Cycle
+	data.ROAs, data.Revocations = nil, &revocation.Log{}
+	server.Publish(data)
+	router := dialServer(t, address, 1, nil)
+	router.addPDU(typeSerialQuery, 7, 0)
+	router.expectError(CodeNoDataAvailable)
+	router.addPDU(typeCacheReset, 0) // The server ends the session, since this is not a request.
+	router.expectError(CodeInvalidRequest)
+
+	data.Revocations, _ = data.Revocations.AppendRecords([]*revocation.Record{{KeyID: data.Keys[1].KeyID}})
+	data.Keys = data.Keys[:1]
+	server.Publish(data)
+	reconnected := dialServer(t, address, 1, nil)
+	reconnected.addPDU(typeResetQuery, 0)
+	reconnected.expectPDUs(typeCacheResponse, typeRouterKey, typeEndOfData)
+}
+
 func TestForeignSessionOrUnknownSerialGetsNoDelta(t *testing.T) {
 	server, address := startServer(t, ServerOptions{SessionID: 7, FirstSerial: math.MaxUint32})
 	server.Publish(createData(1))
