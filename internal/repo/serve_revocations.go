@@ -30,7 +30,7 @@ func (r *replica) openRevocations(directory string, disk consensus.DiskState) er
 	r.replayStartState.Store(new(sync.OnceValues(func() (*state, error) { return replayCommands(snapshot, disk) })))
 	r.revocations = revocations.NewServer(store, revocations.Options{
 		Credentials: r.process.Credentials, Client: r.transport.client, Timeout: 3 * r.electionTimeout,
-		ListPeers: r.listPeers, GetPosition: r.getServedPosition,
+		ListPeers: r.listPeers, GetPosition: r.getServedPosition, IsIntact: r.hasIntactRecords,
 		GetState:        func() *revocations.State { return r.getLatestState().describeForRevocations() },
 		GetRetiredNames: func() []string { return r.view.Load().state.RetiredNames },
 		GetTime:         r.clock.GetTime,
@@ -47,6 +47,11 @@ func (r *replica) getServedPosition() model.Position {
 		return view.state.Position
 	}
 	return model.Position{}
+}
+
+// hasIntactRecords is false for a blank or copied disk, and while the holders return what a recovery has lost.
+func (r *replica) hasIntactRecords() bool {
+	return r.view.Load().status.Intact && !r.getLatestState().IsRepublishing
 }
 
 func (r *replica) listPeers() (peers []revocations.Peer) {

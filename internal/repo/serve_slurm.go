@@ -37,11 +37,10 @@ func (r *replica) readRevocationState(request *http.Request) (*state, error) {
 			return view.state, r.checkServable(request, view)
 		}
 	}
-	current := r.getLatestState()
-	if !r.view.Load().status.Intact || current.IsRepublishing {
+	if !r.hasIntactRecords() {
 		return nil, r.explainUnavailability()
 	}
-	return current, r.revocations.ReadFromMajority(request.Context())
+	return r.getLatestState(), r.revocations.ReadFromMajority(request.Context())
 }
 
 // listSLURMFilters removes a key under any ASN only for the federation, since a member can certify and revoke another's public key.

@@ -97,6 +97,8 @@ type Page struct {
 	Start   Cursor `json:"start"`
 	Next    Cursor `json:"next"`
 	HasMore bool   `json:"has_more,omitempty"`
+	// IsIntact tells another replica that this one has every record that it has acknowledged. Earlier releases omit it.
+	IsIntact bool `json:"intact,omitempty"`
 	// Position is the replica's, or zero if it has no leader and so may be cut off from the others.
 	Position model.Position `json:"position,omitzero"`
 	// Time is the repository's, on which the times of records count.

@@ -41,15 +41,30 @@ func (s *Server) followPeer(ctx context.Context, index int) {
 	}
 }
 
+func (s *Server) getPeerAddress(index int) (string, error) {
+	peer := s.options.ListPeers()[index]
+	if slices.Contains(s.options.GetRetiredNames(), peer.Name) {
+		return "", fmt.Errorf("replica %s has been replaced", peer.Name)
+	}
+	return peer.Address, nil
+}
+
 func (s *Server) readPeer(ctx context.Context, index int, wait time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, wait+s.options.Timeout)
 	defer cancel()
-	peer := s.options.ListPeers()[index]
-	if slices.Contains(s.options.GetRetiredNames(), peer.Name) {
-		return fmt.Errorf("replica %s has been replaced", peer.Name)
+	name := s.options.ListPeers()[index].Name
+	address, err := s.getPeerAddress(index)
+	if err == nil {
+		_, err = s.readers[index].ReadChanges(ctx, address, wait)
 	}
-	_, err := s.readers[index].ReadChanges(ctx, peer.Address, wait)
+	s.isReachable.Store(name, err == nil)
 	return err
+}
+
+// IsPeerReachable reports whether the last read from the peer called name has succeeded.
+func (s *Server) IsPeerReachable(name string) bool {
+	isReachable, _ := s.isReachable.Load(name)
+	return isReachable == true
 }
 
 // majorityRead is the last read of ReadFromMajority. It serves every call that began before it.
@@ -60,7 +75,7 @@ type majorityRead struct {
 	err        error
 }
 
-// ReadFromMajority returns nil once the log has the records of a majority of the replicas, and so each that was acknowledged before.
+// ReadFromMajority returns nil once the log has all records of a majority of intact replicas, and so each that was acknowledged before.
 func (s *Server) ReadFromMajority(ctx context.Context) error {
 	last := &s.majorityRead
 	earlierCount := last.startCount.Load()
@@ -68,8 +83,14 @@ func (s *Server) ReadFromMajority(ctx context.Context) error {
 	defer last.mutex.Unlock()
 	if last.startCount.CompareAndSwap(earlierCount, earlierCount+1) {
 		var reads []func(context.Context) error
-		for index := range s.readers {
-			reads = append(reads, func(ctx context.Context) error { return s.readPeer(ctx, index, 0) })
+		for index, reader := range s.readers {
+			reads = append(reads, func(ctx context.Context) error {
+				address, err := s.getPeerAddress(index)
+				if err != nil {
+					return err
+				}
+				return reader.ReadAllRecords(ctx, address)
+			})
 		}
 		last.err = nil
 		if readCount, err := s.runRequests(ctx, reads, len(reads)/2); err != nil {

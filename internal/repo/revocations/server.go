@@ -31,6 +31,8 @@ type Options struct {
 	// GetPosition returns zero while the replica has no leader.
 	GetPosition func() model.Position
 	GetTime     func() time.Time
+	// IsIntact gives revocation.Page.IsIntact.
+	IsIntact func() bool
 	// GetState returns the latest state that the replica's log gives, also before the replica has rejoined.
 	GetState func() *State
 	// GetRetiredNames lists the replicas that have been replaced.
@@ -52,6 +54,8 @@ type Server struct {
 	// readers has one element for each peer.
 	readers      []*feed.Reader
 	majorityRead majorityRead
+	// isReachable maps the name of a peer to whether the last readPeer has succeeded.
+	isReachable sync.Map
 
 	derivationMutex sync.Mutex
 	derived         *State
@@ -156,6 +160,7 @@ func (s *Server) readPage(request *http.Request) (page revocation.Page, err erro
 		}
 	}
 	wait, _ := time.ParseDuration(query.Get(revocation.ParameterWait))
+	page.IsIntact = isReplica(httpapi.GetCaller(request)) && s.options.IsIntact()
 	log := s.waitForUrgentRecord(request.Context(), cursors, min(wait, maxWait))
 	page.Replica, page.Position, page.Start = s.options.Credentials.Identity().Name, s.options.GetPosition(), log.SelectCursor(cursors...)
 	encodeRecords, now := revocation.AppendRecords, s.options.GetTime()

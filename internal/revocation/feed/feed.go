@@ -112,7 +112,7 @@ func (r *Reader) ReadUpTo(ctx context.Context, baseURL string, end revocation.Cu
 	if known.remote == end && known.local == r.holder.GetLog().GetEnd() && len(known.unsigned) == 0 {
 		return nil
 	}
-	_, err := r.readPages(ctx, baseURL, 0)
+	_, _, err := r.readPages(ctx, baseURL, 0)
 	return err
 }
 
@@ -129,14 +129,36 @@ func (r *Reader) ReadChanges(ctx context.Context, baseURL string, wait time.Dura
 	if r.swapCurrentURL(baseURL) != baseURL {
 		wait = 0 // The replica may lack records of the holder.
 	}
-	position, err = r.readPages(ctx, baseURL, wait)
+	page, _, err := r.readPages(ctx, baseURL, wait)
 	if err != nil {
 		r.swapCurrentURL("")
+		return position, err
 	}
-	return position, err
+	return page.Position, nil
 }
 
-func (r *Reader) readPages(ctx context.Context, baseURL string, wait time.Duration) (position model.Position, err error) {
+// ReadAllRecords returns nil only if the holder then has every record that the replica at baseURL has ever acknowledged.
+func (r *Reader) ReadAllRecords(ctx context.Context, baseURL string) error {
+	page, unsignedCount, err := r.readPages(ctx, baseURL, 0)
+	switch {
+	case err != nil:
+		return err
+	case !page.IsIntact:
+		return fmt.Errorf("replica %s does not report an original disk", page.Replica)
+	case unsignedCount > 0:
+		return newUnsignedError(unsignedCount, page.Replica)
+	}
+	return nil
+}
+
+func newUnsignedError(recordCount int, replicaName string) error {
+	return fmt.Errorf("%d revocation records of replica %s lack the signature of a second replica", recordCount, replicaName)
+}
+
+// readPages returns the last page, and the number of the replica's records that the holder lacks because they have one signature.
+func (r *Reader) readPages(
+	ctx context.Context, baseURL string, wait time.Duration,
+) (page revocation.Page, unsignedCount int, err error) {
 	progresses := r.getProgresses()
 	query := url.Values{}
 	for _, known := range progresses {
@@ -147,20 +169,19 @@ func (r *Reader) readPages(ctx context.Context, baseURL string, wait time.Durati
 	}
 	query.Set(revocation.ParameterWait, wait.String())
 	var received revocation.Set
-	var page revocation.Page
 	var current progress
 	for isFirst := true; isFirst || page.HasMore; isFirst = false {
 		page = revocation.Page{}
 		requestedAt := clock.Now()
 		if err := r.client.Get(ctx, baseURL+revocation.PathRecords+"?"+query.Encode(), &page); err != nil {
-			return position, err
+			return page, 0, err
 		}
 		if page.Position != (model.Position{}) { // A replica that is cut off since its start has only its own clock.
 			r.setRepositoryClock(clock.NewRemote(page.Time, requestedAt, clock.Now()))
 		}
 		records, err := revocation.ParseRecords(page.Records)
 		if err != nil {
-			return position, err
+			return page, 0, err
 		}
 		if isFirst || page.Start == (revocation.Cursor{}) {
 			current = findProgress(progresses, page.Start)
@@ -170,11 +191,10 @@ func (r *Reader) readPages(ctx context.Context, baseURL string, wait time.Durati
 		current.remote = page.Next
 		current.unsigned, err = r.fetchBatches(ctx, baseURL, claimed, current.unsigned)
 		if len(current.unsigned) > revocation.MaxPageRecordCount {
-			return position, errors.Join(err, fmt.Errorf("%d revocation records of replica %s lack the signature of a second replica",
-				len(current.unsigned), page.Replica))
+			return page, 0, errors.Join(err, newUnsignedError(len(current.unsigned), page.Replica))
 		}
 		if r.setProgress(page.Replica, current); err != nil {
-			return position, err
+			return page, 0, err
 		}
 		query = url.Values{revocation.ParameterCursor: {page.Next.String()}}
 	}
@@ -182,7 +202,7 @@ func (r *Reader) readPages(ctx context.Context, baseURL string, wait time.Durati
 	if current.local, err = r.returnMissingRecords(ctx, baseURL, current.local, received); err == nil {
 		r.setProgress(page.Replica, current)
 	}
-	return page.Position, nil
+	return page, len(current.unsigned), nil
 }
 
 // fetchBatches gives the holder those of claimed that have enough signatures, and returns the others, also with an error.

@@ -40,3 +40,24 @@ func TestReaderFollowsOnlyTheClockOfAReplicaWithALeader(t *testing.T) {
 	readPage(model.Position{}, -clockOffset)
 	assert.WithinDuration(t, time.Now().Add(clockOffset), reader.GetRepositoryTime(), time.Hour)
 }
+
+func TestReadAllRecordsRequiresAnIntactReplicaAndNoUnsignedRecord(t *testing.T) {
+	readPage := func(page revocation.Page) error {
+		replica := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			var response any = page
+			if request.URL.Path == revocation.PathBatch {
+				response = revocation.Batch{}
+			}
+			assert.NoError(t, json.NewEncoder(writer).Encode(response))
+		}))
+		defer replica.Close()
+		verifier := Verifier{ReplicaCount: 5}
+		return NewReader(&httpapi.Client{HTTP: replica.Client()}, verifier, emptyHolder{}).ReadAllRecords(t.Context(), replica.URL)
+	}
+	now := revocation.TruncateTime(time.Now())
+	records := revocation.AppendRecords(nil, []*revocation.Record{
+		{KeyID: model.KeyID{ASN: 1}, Cause: revocation.CauseEmergency, RevokedAt: now, ExpiresAt: now.Add(time.Hour)}})
+	require.NoError(t, readPage(revocation.Page{IsIntact: true}))
+	require.ErrorContains(t, readPage(revocation.Page{}), "original disk")
+	require.ErrorContains(t, readPage(revocation.Page{IsIntact: true, Records: records}), "lack the signature")
+}
