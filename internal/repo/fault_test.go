@@ -2,6 +2,7 @@ package repo
 
 import (
 	"net/http"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -107,8 +108,17 @@ func TestReplaceRetiresLeaderAndAdmitsSuccessor(t *testing.T) {
 		require.NoError(t, config.Write(replica.configPath, replica.settings))
 	}
 	c.signalReplicas(syscall.SIGHUP, others...)
+	waitForSuccessors := func(expected ...string) {
+		mirror := c.newMirror(others[3])
+		testutil.WaitUntil(t, testTimeout, "the repository names only running successors", func() bool {
+			update, err := mirror.Sync(t.Context())
+			return err == nil && slices.Equal(update.SuccessorReplicas, expected)
+		})
+	}
+	waitForSuccessors()
 	c.startReplicas(index)
 	c.waitForLeader(allReplicas...)
+	waitForSuccessors(replacement.NewName)
 	c.killReplicas(others[:2]...)
 	members[0].publishSuccessor(t)
 	c.requireMirrored(c.newMirror(index), members[0])

@@ -124,7 +124,7 @@ func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) 
 	if err != nil {
 		return response, err
 	}
-	response = result.describeLease(asn, result.getPublisher(asn).Lease, input)
+	response = s.replica.describeLease(result, asn, result.getPublisher(asn).Lease, input)
 	response.CertificatesHash, response.HasRenewalRequests = certificatesHash, !s.renewals.GetLatestSubmission(asn).IsZero()
 	if response.Granted {
 		err = response.Lease.Sign(s.replica.process.Credentials)
@@ -133,11 +133,11 @@ func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) 
 }
 
 // describeLease returns the unsigned response to request.
-func (s *state) describeLease(asn uint32, stored leaseState, request api.LeaseRequest) api.LeaseResponse {
+func (r *replica) describeLease(s *state, asn uint32, stored leaseState, request api.LeaseRequest) api.LeaseResponse {
 	return api.LeaseResponse{
 		Granted: stored.Token == request.Token, Lease: api.Lease{ASN: asn, LeaseID: stored.ID, Holder: stored.Holder},
 		Predecessor: stored.Predecessor, Version: stored.Version, TrustHash: s.Trust.formatHash(), ReplicaCount: len(s.ReplicaNames),
-		SuccessorReplicas: s.listSuccessorReplicas(),
+		SuccessorReplicas: r.listSuccessorReplicas(s),
 		Epoch:             s.Position.Epoch,
 	}
 }

@@ -60,10 +60,12 @@ func (r *replica) isServing(ctx context.Context, id uint64, name string) bool {
 	return status.Name == name && status.Phase == consensus.PhaseServing.String()
 }
 
-// listSuccessorReplicas returns the names of the current replicas that have replaced another.
-func (s *state) listSuccessorReplicas() (names []string) {
-	for _, name := range s.ReplacementNames {
-		if slices.Contains(s.ReplicaNames, name) {
+// listSuccessorReplicas returns the names of the current replicas that have replaced another. It omits those that are down,
+// since a node could not tell them from replicas that it does not list.
+func (r *replica) listSuccessorReplicas(current *state) (names []string) {
+	for _, name := range current.ReplacementNames {
+		isRunning := name == r.process.Credentials.Identity().Name || r.revocations.IsPeerReachable(name)
+		if isRunning && slices.Contains(current.ReplicaNames, name) {
 			names = append(names, name)
 		}
 	}

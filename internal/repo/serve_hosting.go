@@ -36,7 +36,7 @@ func (s *writeServer) serveHostingLease(ctx context.Context, input api.LeaseRequ
 	if err != nil {
 		return api.LeaseResponse{}, err
 	}
-	return result.describeLease(identity.FederationASN, result.HostingLease, input), nil
+	return s.replica.describeLease(result, identity.FederationASN, result.HostingLease, input), nil
 }
 
 // inheritsLease reports whether request is from the active hosting process, and a hosting process holds stored.

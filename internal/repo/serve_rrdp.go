@@ -186,7 +186,7 @@ func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Reque
 	writer.Header().Set(rrdp.HeaderAttestation, string(attestation))
 	writer.Header().Set(rrdp.HeaderHistoryHash, current.History.Hash)
 	writer.Header().Set(rrdp.HeaderReplicaCount, strconv.Itoa(len(current.ReplicaNames)))
-	writer.Header()[rrdp.HeaderSuccessorReplica] = current.listSuccessorReplicas()
+	writer.Header()[rrdp.HeaderSuccessorReplica] = s.replica.listSuccessorReplicas(current)
 	writer.Header().Set(api.HeaderTrustHash, current.Trust.formatHash())
 	records := s.replica.getRevocations(current)
 	writer.Header().Set(rrdp.HeaderRevocationCursor, records.GetEnd().String())

@@ -9,4 +9,4 @@ and raises the alarm. Comparing addresses would be wrong behind address translat
 
 **Test.** `TestReplicaListIsOutdatedIfNoAddressIsThatOfASuccessor`.
 
-**Cost.** A response header and a field of the lease. A listed successor that has been down since the node started also raises the alarm.
+**Cost.** A response header and a field of the lease. The alarm is [absent while the successor is down](stopped-successor-raises-list-alarm.md).
