@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/bbolt"
 	"golang.org/x/sys/unix"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/repo/consensus"
 )
@@ -105,7 +106,7 @@ func createStamp(directory string) (stamp, error) {
 		return stamp{}, err
 	}
 	id, err := getFileID(path)
-	if err = errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(directory)); err != nil {
+	if err = errors.Join(err, host.SyncFile(file), file.Close(), durable.SyncDirectory(directory)); err != nil {
 		return stamp{}, errors.Join(err, os.Remove(path))
 	}
 	return stamp{path: path, id: id}, nil
