@@ -148,14 +148,16 @@ func (m *Machine) computeContactTimeout() time.Duration {
 // computeSignerWaitEnd returns when an expedited emergency stops draining the keys of a router that its CA cannot reach, or zero.
 // That drain keeps the routes of a router that hangs or restarts. One that runs learns of the revocation and sends them unsigned.
 func (m *Machine) computeSignerWaitEnd(r *Rollover) time.Time {
-	if !r.isExpedited() || !m.hasMissedSwitch(r) || m.contact.reachable {
+	mayHangUnseen := m.Policy.HasStandardView && !m.contact.timedOutAt.IsZero() // No evidence counts a signer that cannot report.
+	if !r.isExpedited() || !m.hasMissedSwitch(r) || m.contact.reachable || mayHangUnseen {
 		return time.Time{}
 	}
+	startedAt := clock.SelectLater(r.PhaseStartedAt, m.recoveredAt) // An earlier process had the evidence until then.
 	if r.evidenceAt.IsZero() || mayHaveFailedRouter(r.evidence) {
-		return clock.SelectLater(r.PhaseStartedAt, r.evidenceAt).Add(m.computeContactTimeout())
+		return clock.SelectLater(startedAt, r.evidenceAt).Add(m.computeContactTimeout())
 	}
 	// A router that has just returned may answer the probe before it answers its CA.
-	failedAt := clock.SelectLater(r.PhaseStartedAt, r.failureSeenAt)
+	failedAt := clock.SelectLater(startedAt, r.failureSeenAt)
 	return failedAt.Add(min(failedAt.Sub(r.PhaseStartedAt), m.computeContactTimeout()))
 }
 

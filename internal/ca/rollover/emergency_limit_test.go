@@ -146,3 +146,30 @@ func TestRestartWithoutALeaseDoesNotPostponeARevocation(t *testing.T) {
 	}
 	require.Len(t, h.ListOverdueRevocations(NewLedger(&ledger.State{}, testASN), h.now), 1)
 }
+
+// startStalledEmergency returns an emergency whose drain has begun, while a peer has routes of the unreachable signer.
+func startStalledEmergency(t *testing.T, editEvidence func(*api.GateEvidence)) (h *harness, oldSKI model.SKI) {
+	h = newHarness(t)
+	h.unreachable, h.blockedPhase, h.blockedEvidence = true, api.PhaseDrain, createBlockingRouterEvidence()
+	h.blockedEvidence.DependentCount, h.blockedEvidence.AnsweredCount = 1, h.blockedEvidence.EnrolledCount
+	editEvidence(h.blockedEvidence)
+	h.startRequest(api.RolloverRequest{Emergency: true})
+	return h, h.router.SigningSKI
+}
+
+func TestEmergencyDrainsTheKeyOfAHungSignerThatCannotReport(t *testing.T) {
+	h, oldSKI := startStalledEmergency(t, func(evidence *api.GateEvidence) { evidence.HoldTime = 90 * time.Second })
+	h.Policy.HasStandardView, h.contact.timedOutAt = true, h.now
+	h.runFor(80*time.Second, time.Second)
+	h.checkPublished(oldSKI, true)
+	h.runFor(testCycle*6/10-80*time.Second, time.Second)
+	h.checkPublished(oldSKI, false)
+}
+
+func TestRestartedCAAwaitsEvidenceOfARestartingSigner(t *testing.T) {
+	h, oldSKI := startStalledEmergency(t, func(evidence *api.GateEvidence) { evidence.IsRetaining = true })
+	h.runFor(30*time.Second, time.Second)
+	h.restartFrom(h.copyDisk())
+	h.runFor(30*time.Second, time.Second)
+	h.checkPublished(oldSKI, true)
+}
