@@ -22,10 +22,10 @@ author knew, whatever any clock says. The clock orders only decisions that did n
 | What orders two branches? | Epoch and revision; vector clocks; time | Time. A rollback of disk images reuses the epoch and the revisions, and a host that is cut off has neither. Vector clocks find the conflict but cannot resolve it. |
 | What orders a queued change? | The value on which it was based; time | Time. A host queues "add X, remove X" and then finds X present. That is right to remove if another host added X before, and wrong if after; the values are the same. |
 | Whose clock? | The host's; the repository's | The repository's, which is the median of the replicas'. A host follows it with its monotonic clock. Before its first read it stores its own time, and the commit corrects that by the offset. |
-| When was a start's change decided? | At the start; when the file was written | When the file was written. Otherwise a standby that was stopped while a router was added and decommissioned would enrol it again. |
+| When was a start's change decided? | At the start; when the file was written; when the host last saw the file without it | The last, and a removal at the time of its table. [Any write changes a modification time.](bugs/rewritten-roa-file-revives-old-removal.md) |
 | May a checkpoint that skips revisions be appended? | If the epoch has no commit; never | Only to an empty log. Nothing proves that it descends from the head, and the skipped commits could never be pushed. |
 | Where do quarantines go, which no state has? | The fold; retained events | A checkpoint retains the last event of each reversible condition, order and exemption, and 1,024 emergency revocations. The repository can import those without a fold. |
-| How does `ca apply-config` win? | A marker; naming every item | Both. The marker supersedes queued additions, which the file cannot name. The items supersede lost removals, also those inside a checkpoint. |
+| How does `ca apply-config` win? | A marker; naming every item | Both. The marker supersedes queued and replayed additions, which the file cannot name. The items supersede lost removals, also those inside a checkpoint. |
 | When may a holder forget a fork? | After its push; after the replay | After the replay. A second recovery can lose the repository's list of forked commits. |
 
 A CA shows no state until the last forked commit is replayed, but it acts on the ledger's quarantines at once. So one commit replays a quarantine together with its lost end.

@@ -25,7 +25,7 @@ func submitAfterRecovery(roas string) []edit {
 			if firstEpoch = cmp.Or(firstEpoch, m.log.GetView().Epoch); firstEpoch != m.log.GetView().Epoch {
 				state, file := m.log.predictState(), m.log.file.Load()
 				events := m.log.author.PlanReload(state, memberlog.Version{ROAs: state.ROAs}, memberlog.Version{ROAs: ` + roas + `})
-				_ = m.log.enqueueEvents(time.Now(), events...)
+				_ = m.log.enqueueEvents(events...)
 			}
 			if err := m.enrolUnknownRouters(ctx);`},
 	}
@@ -35,7 +35,7 @@ func submitAfterRecovery(roas string) []edit {
 func submitAtStart(statements string) []edit {
 	const anchor = "	httpapi.HandleQuery(n.Daemon.Mux, \"POST \"+api.PathConfigApply"
 	return []edit{{"ca/member/hostlog.go", anchor,
-		"var events []authority.Event\n" + statements + "\nif len(events) > 0 { _ = h.enqueueEvents(time.Now(), events...) }\n" + anchor}}
+		"var events []authority.Event\n" + statements + "\nif len(events) > 0 { _ = h.enqueueEvents(events...) }\n" + anchor}}
 }
 
 var issueMutants = []issueMutant{

@@ -22,6 +22,20 @@ func ApplyCommits[State any](fold Fold[State], state State, sequence []*Commit) 
 	return state, nil
 }
 
+// ReplayPlanner is an optional part of a Fold, for decisions that also affect what is not their subject.
+type ReplayPlanner[State any] interface {
+	// PlanReplay replaces Versions.SelectLater for the events of a lost commit.
+	PlanReplay(state State, versions Versions, lost []Event) []Event
+}
+
+// PlanReplay returns the events that repeat lost in state, as far as no decision in versions has superseded them.
+func PlanReplay[State any](fold Fold[State], state State, versions Versions, lost []Event) []Event {
+	if planner, canPlan := fold.(ReplayPlanner[State]); canPlan {
+		return planner.PlanReplay(state, versions, lost)
+	}
+	return versions.SelectLater(fold, lost...)
+}
+
 // MergeCheckpoint returns state and its versions with the later decisions that the checkpoint of lost has, and their events for the ledger.
 func MergeCheckpoint[State any](fold Fold[State], state State, versions Versions, lost *Commit) (State, Versions, []Event, error) {
 	lostState, stateErr := fold.DecodeState(lost.Checkpoint)

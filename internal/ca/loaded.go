@@ -3,6 +3,7 @@ package ca
 import (
 	"time"
 
+	"pathseal.example/pathseal/internal/authority/logclient"
 	"pathseal.example/pathseal/internal/authority/memberlog"
 	"pathseal.example/pathseal/internal/model"
 )
@@ -14,6 +15,10 @@ const AppliedVersionFileName = "applied.json"
 type AppliedVersion struct {
 	EnrolmentSKI model.SKI `json:"enrolment_ski"`
 	memberlog.Version
+	// Unconfirmed is the part of Version that a start has proposed, and that has not been in force since. A reload submits it again.
+	Unconfirmed memberlog.Version `json:"unconfirmed,omitzero"`
+	// UnchangedAt is when the file last had nothing that Version lacks. Any addition to it was decided later.
+	UnchangedAt logclient.Timestamp `json:"unchanged_at,omitzero"`
 }
 
 // LoadedConfig is everything that a reload replaces. It is immutable.

@@ -2,6 +2,18 @@ package logclient
 
 import "time"
 
+// Timestamp is a time on the repository's clock, or on the host's if the process had not read the repository.
+type Timestamp struct {
+	Time       time.Time `json:"time"`
+	IsHostTime bool      `json:"is_host_time,omitempty"`
+}
+
+// GetTimestamp returns the current time.
+func (l *Log[State]) GetTimestamp() Timestamp {
+	known := l.copy.getSnapshot()
+	return Timestamp{known.clock.getTime(), !known.view.IsRead}
+}
+
 // repositoryClock estimates the repository's time with the monotonic clock. Its zero value is the host's clock.
 type repositoryClock struct {
 	// repositoryTime, which has no monotonic reading, was the repository's at localTime.

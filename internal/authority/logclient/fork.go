@@ -153,17 +153,16 @@ func (l *Log[State]) buildReplay(base *snapshot[State]) (Change[State], error) {
 		l.options.Logger.Warn("lost commit of an unknown key discarded", "log", l.options.ID.String(), "key", lost.Signer)
 		return change, nil
 	}
-	versions := base.versions
+	state, versions := base.view.State, base.versions
 	if forked.HasCheckpoint {
-		var state State
-		if state, versions, change.Events, err = authority.MergeCheckpoint(l.options.Fold, base.view.State, versions, lost); err != nil {
+		if state, versions, change.Events, err = authority.MergeCheckpoint(l.options.Fold, state, versions, lost); err != nil {
 			return change, err
 		}
 		change.Seed, change.SeedVersions = &state, versions
 	}
 	if !base.chain.HasOrigin(forked.GetOrigin()) {
 		events := lost.ListImportedEvents()
-		selected := versions.SelectLater(l.options.Fold, events...)
+		selected := authority.PlanReplay(l.options.Fold, state, versions, events)
 		l.logSkippedEvents(events, selected)
 		change.Events = append(change.Events, selected...)
 	}

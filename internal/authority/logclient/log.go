@@ -143,6 +143,11 @@ func (l *Log[State]) WatchView() (View[State], <-chan struct{}) {
 // GetHead returns the hash of the last commit that the copy has, or the zero Hash.
 func (l *Log[State]) GetHead() authority.Hash { return l.copy.getSnapshot().chain.GetHash() }
 
+// GetVersion returns the version of the last decision about subject that the copy has.
+func (l *Log[State]) GetVersion(subject string) authority.Version {
+	return l.copy.getSnapshot().versions.GetVersion(subject)
+}
+
 // HasLostCommits reports whether the copy has pushed commits whose replay it has not seen.
 func (l *Log[State]) HasLostCommits() bool { return len(l.copy.getSnapshot().lost) > 0 }
 

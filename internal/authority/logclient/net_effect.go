@@ -10,10 +10,14 @@ import (
 func (l *Log[State]) SelectNetEffect(state State, versions authority.Versions, queued []authority.Event) (net []authority.Event) {
 	fold := l.options.Fold
 	var applied []authority.Event
+	queuedVersions := map[string]authority.Version{}
 	for _, event := range queued {
 		selected := authority.SelectSubjects(fold, event, func(subject string) bool {
-			return event.Version >= max(versions.GetVersion(subject), versions.GetVersion(authority.AllQueuedSubject))
+			return event.Version >= max(versions.GetVersion(subject), versions.GetVersion(authority.AllQueuedSubject), queuedVersions[subject])
 		})
+		for _, subject := range authority.ListSubjects(fold, event) {
+			queuedVersions[subject] = max(queuedVersions[subject], event.Version)
+		}
 		if len(selected) == 0 {
 			l.options.Logger.Warn("a later decision has superseded a queued change", "log", l.options.ID.String(), "kind", event.Kind,
 				"router", event.Router)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,6 +27,8 @@ import (
 const (
 	outboxVersion   = 1
 	outboxExtension = ".queued"
+	// maxFirstOutboxNumber leaves room for the later files within the 12 digits of a name.
+	maxFirstOutboxNumber = 900_000_000_000
 )
 
 // outboxFile holds events that were decided without a repository.
@@ -36,6 +39,8 @@ type outboxFile struct {
 	// DecidedAt is on the repository's clock unless IsHostTime. The version of each event is the least that follows what the host knew.
 	DecidedAt  time.Time `json:"decided_at,omitzero"`
 	IsHostTime bool      `json:"is_host_time,omitempty"`
+	// IsLowerBound means that the events were decided at an unknown time after DecidedAt. Nothing raises their version.
+	IsLowerBound bool `json:"is_lower_bound,omitempty"`
 	// Only v0.4.0 reads the next four, after a rollback. The first three identify the head of the copy at the decision.
 	Base       uint64         `json:"base"`
 	BaseHash   authority.Hash `json:"base_hash,omitzero"`
@@ -81,11 +86,16 @@ func (l *Log[State]) listOutbox() (names []string, err error) {
 // Enqueue stores events in the outbox, from which the next Synchronize of any process on this directory commits them.
 // An event is skipped if a later decision has its subject. After an error, also that of durable.WriteTimeout, none is committed.
 func (l *Log[State]) Enqueue(events ...authority.Event) error {
-	return l.EnqueueAt(time.Now(), events...)
+	return l.enqueueFile(l.GetTimestamp(), false, events)
 }
 
-// EnqueueAt is Enqueue for events that were decided at decidedAt, on the host's clock.
-func (l *Log[State]) EnqueueAt(decidedAt time.Time, events ...authority.Event) error {
+// EnqueueSince is Enqueue for events that were decided at an unknown time after lowerBound.
+// Each decision since lowerBound supersedes them, also one that the host knows.
+func (l *Log[State]) EnqueueSince(lowerBound Timestamp, events ...authority.Event) error {
+	return l.enqueueFile(lowerBound, true, events)
+}
+
+func (l *Log[State]) enqueueFile(decidedAt Timestamp, isLowerBound bool, events []authority.Event) error {
 	if l.options.Directory == "" {
 		return errors.New("a log without a directory has no outbox")
 	}
@@ -98,11 +108,13 @@ func (l *Log[State]) EnqueueAt(decidedAt time.Time, events ...authority.Event) e
 		return err
 	}
 	head, known := l.copy.getShownHead(), l.copy.getSnapshot() // They follow the commit of each file that was removed before the visit.
+	if !isLowerBound {
+		events = known.versions.AssignVersions(l.options.Fold, events, known.versions.GetVersion(authority.AllQueuedSubject))
+	}
 	content, err := json.Marshal(outboxFile{
 		Version: outboxVersion, Nonce: rand.Text(),
-		DecidedAt: known.clock.convertTime(clock.SelectEarlier(decidedAt, time.Now())), IsHostTime: !known.view.IsRead,
-		Base: head.Revision, BaseHash: head.Hash, BaseOrigin: head.GetOrigin(), Predecessors: predecessors,
-		Events: known.versions.AssignVersions(l.options.Fold, events, known.versions.GetVersion(authority.AllQueuedSubject)),
+		DecidedAt: decidedAt.Time, IsHostTime: decidedAt.IsHostTime, IsLowerBound: isLowerBound,
+		Base: head.Revision, BaseHash: head.Hash, BaseOrigin: head.GetOrigin(), Predecessors: predecessors, Events: events,
 	})
 	if err != nil {
 		return err
@@ -135,7 +147,8 @@ func (l *Log[State]) createOutboxFile(content []byte) (path string, err error) {
 		if err != nil {
 			return "", err
 		}
-		var number uint64
+		// A name must not recur, because a concurrent drainOutbox may still remove the file that had it.
+		number := mathrand.Uint64N(maxFirstOutboxNumber)
 		if len(names) > 0 {
 			number, _ = strconv.ParseUint(strings.TrimSuffix(names[len(names)-1][len(l.getOutboxPrefix()):], outboxExtension), 10, 64)
 		}
@@ -166,13 +179,19 @@ func listEvents(files []*outboxFile, repository repositoryClock) (events []autho
 	localTime := time.Now()
 	now := repository.convertTime(localTime)
 	offset := now.Sub(localTime).Round(time.Second) // The rounding keeps a version the same in each call.
-	var version authority.Version
+	var previous authority.Version
 	for _, queued := range files {
 		decidedAt := queued.DecidedAt
 		if queued.IsHostTime {
 			decidedAt = decidedAt.Add(offset)
 		}
-		version = max(version+1, authority.NewVersion(clock.SelectEarlier(decidedAt, now)))
+		version := authority.NewVersion(clock.SelectEarlier(decidedAt, now))
+		if queued.IsLowerBound {
+			version++
+		} else {
+			version = max(version, previous+1)
+		}
+		previous = max(previous, version)
 		for _, event := range queued.Events {
 			event.Version = max(event.Version, version)
 			events = append(events, event)

@@ -14,6 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/authority/logtest"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // submitValue queues a change and commits it, as a reload does.
@@ -81,9 +82,10 @@ func TestOutboxOverridesAnEarlierCommitThatItsHostHasNotRead(t *testing.T) {
 	repository := logtest.NewRepository()
 	active := openLog(repository, "")
 	commitEvents(t, active, logtest.NewEvent("name", "initial"))
-	outdated, editedAt := openSynchronizedLog(t, repository), time.Now()
+	outdated, editedAt := openSynchronizedLog(t, repository), active.GetTimestamp()
+	time.Sleep(time.Millisecond) // A version has a resolution of 1 µs.
 	commitEvents(t, active, logtest.NewEvent("name", "earlier"), logtest.NewEvent("edited", "later"))
-	require.NoError(t, outdated.EnqueueAt(editedAt, logtest.NewEvent("edited", "queued"), logtest.NewEvent("new", "queued")))
+	require.NoError(t, outdated.EnqueueSince(editedAt, logtest.NewEvent("edited", "queued"), logtest.NewEvent("new", "queued")))
 	require.NoError(t, outdated.Enqueue(logtest.NewEvent("name", "queued")))
 	for range 2 {
 		require.NoError(t, active.WriteCheckpoint(t.Context()))
@@ -159,4 +161,45 @@ func TestOutboxFileOfV040HasTheTimeOfItsLastWrite(t *testing.T) {
 		`{"kind":"value_set","member":0,"reason":"queued","router":"other"}]}`), 0o600))
 	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
 	require.Equal(t, logtest.Values{"name": "later", "other": "queued"}, testutil.Must(log.Synchronize(t.Context())).State)
+}
+
+func TestEventsWithALowerBoundOverrideNoLaterDecisionThatTheHostKnows(t *testing.T) {
+	log := openLog(logtest.NewRepository(), t.TempDir())
+	commitEvents(t, log, logtest.NewEvent("earlier", "committed"))
+	lowerBound := log.GetTimestamp()
+	time.Sleep(time.Millisecond) // A version has a resolution of 1 µs.
+	commitEvents(t, log, logtest.NewEvent("later", "committed"))
+	require.NoError(t, log.Enqueue(logtest.NewEvent("queued", "queued")))
+	for _, name := range []string{"earlier", "later", "queued"} {
+		require.NoError(t, log.EnqueueSince(lowerBound, logtest.NewEvent(name, "start")))
+	}
+	require.Equal(t, logtest.Values{"earlier": "start", "later": "committed", "queued": "queued"},
+		testutil.Must(log.Synchronize(t.Context())).State)
+}
+
+// delayingRepository calls afterWrite once, before it answers a write.
+type delayingRepository struct {
+	*logtest.Repository
+	afterWrite func()
+}
+
+func (r *delayingRepository) WriteLog(ctx context.Context, write publication.LogWrite) (publication.LogResult, error) {
+	result, err := r.Repository.WriteLog(ctx, write)
+	if afterWrite := r.afterWrite; afterWrite != nil {
+		r.afterWrite = nil
+		afterWrite()
+	}
+	return result, err
+}
+
+func TestDelayedDrainRemovesNoLaterFile(t *testing.T) {
+	repository, directory := &delayingRepository{Repository: logtest.NewRepository()}, t.TempDir()
+	delayed, other := openLog(repository, directory), openLog(repository, directory)
+	commitEvents(t, delayed, logtest.NewEvent("name", "initial"))
+	repository.afterWrite = func() {
+		testutil.Must(other.Synchronize(t.Context()))
+		require.NoError(t, other.Enqueue(logtest.NewEvent("name", "second")))
+	}
+	submitValue(t, delayed, "name", "first")
+	require.Equal(t, "second", testutil.Must(other.Synchronize(t.Context())).State["name"])
 }

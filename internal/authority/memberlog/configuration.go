@@ -15,6 +15,8 @@ type Removal struct {
 	Time time.Time `json:"time"`
 }
 
+func (r Removal) isEqual(other Removal) bool { return r.Name == other.Name && r.Time.Equal(other.Time) }
+
 // Version is what one version of a configuration file says about the state. It is immutable.
 type Version struct {
 	Routers  Routers   `json:"routers,omitempty"`
@@ -22,6 +24,49 @@ type Version struct {
 	ROAs     ROAs      `json:"roas,omitempty"`
 	ASPAs    ASPAs     `json:"aspas,omitempty"`
 	Freeze   bool      `json:"freeze,omitempty"`
+}
+
+// RemoveItems returns v without the tables, payloads, providers and freeze that other has.
+func (v Version) RemoveItems(other Version) Version {
+	rest := Version{ROAs: v.ROAs.RemovePayloads(other.ROAs), Freeze: v.Freeze && !other.Freeze}
+	for _, router := range v.Routers {
+		if listed, _ := other.Routers.FindRouter(router.Name); listed != router {
+			rest.Routers = append(rest.Routers, router)
+		}
+	}
+	for _, removal := range v.Removals {
+		if !slices.ContainsFunc(other.Removals, removal.isEqual) {
+			rest.Removals = append(rest.Removals, removal)
+		}
+	}
+	for _, item := range v.ASPAs {
+		rest.ASPAs = rest.ASPAs.ApplyChange(ASPA{Record: item.RemoveProviders(other.ASPAs.GetRecord(item.Customer).Providers)})
+	}
+	return rest
+}
+
+// SelectCommonItems returns the items of v that other has.
+func (v Version) SelectCommonItems(other Version) Version { return v.RemoveItems(v.RemoveItems(other)) }
+
+// RemoveItemsInForce returns the items of v that are not in force in state.
+func (v Version) RemoveItemsInForce(state State) Version {
+	return v.RemoveItems(Version{
+		Routers: state.Routers.selectConfigured(v), ROAs: state.ROAs, ASPAs: state.ASPAs, Freeze: state.IsFrozen(),
+		Removals: slices.DeleteFunc(slices.Clone(v.Removals), func(removal Removal) bool { return state.Routers.HasRouter(removal.Name) }),
+	})
+}
+
+// CheckRemovals refuses a reload that deletes the table of a router that a file has enrolled, while the time of its Removal keeps it.
+func CheckRemovals(state State, applied, file Version) error {
+	removedNames := listRemovedNames(state, applied, file)
+	for _, router := range applied.Routers {
+		enrolled, isEnrolled := state.Routers.FindRouter(router.Name)
+		if isEnrolled && !enrolled.IsRequested && !file.Routers.HasRouter(router.Name) && !slices.Contains(removedNames, router.Name) {
+			return fmt.Errorf("removed_router %q: time precedes the router's enrolment at %s; "+
+				"set a later time to decommission it, or restore its [[router]] table", router.Name, enrolled.EnrolledAt.Format(time.RFC3339Nano))
+		}
+	}
+	return nil
 }
 
 // PlanReload returns the events for the difference from applied, the version that the host last applied, to file.
@@ -71,8 +116,7 @@ func listRemovedNames(state State, applied, file Version) (names []string) {
 		names = append(names, router.Name)
 	}
 	for _, removal := range file.Removals {
-		isSame := func(other Removal) bool { return other.Name == removal.Name && other.Time.Equal(removal.Time) }
-		if !slices.ContainsFunc(applied.Removals, isSame) {
+		if !slices.ContainsFunc(applied.Removals, removal.isEqual) {
 			names = append(names, removal.Name)
 			removalTimes[removal.Name] = clock.SelectLater(removalTimes[removal.Name], removal.Time)
 		}

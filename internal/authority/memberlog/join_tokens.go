@@ -36,6 +36,10 @@ type JoinToken struct {
 	Use        *TokenUse `json:"use,omitempty"`
 }
 
+func (t JoinToken) isForRouter(name string) bool {
+	return t.Role == identity.RoleRouter && t.Name == name
+}
+
 // TokenUse records which key has used a token.
 type TokenUse struct {
 	Time    time.Time `json:"time"`
@@ -89,7 +93,7 @@ func (t JoinTokens) applyEvent(event authority.Event) JoinTokens {
 func (t JoinTokens) revokeRouterTokens(routerName string) JoinTokens {
 	t = slices.Clone(t)
 	for index, token := range t {
-		t[index].IsRevoked = token.IsRevoked || token.Role == identity.RoleRouter && token.Name == routerName
+		t[index].IsRevoked = token.IsRevoked || token.isForRouter(routerName)
 	}
 	return t
 }

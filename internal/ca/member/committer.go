@@ -358,7 +358,7 @@ func (c *committer) commitRequest(ctx context.Context, events ...authority.Event
 	_, err := c.Commit(ctx, buildChange)
 	if errors.Is(err, publication.ErrNoLogs) {
 		if err = c.node.Ledger.Commit(ctx, events[0].Entry); err == nil {
-			err = c.enqueueEvents(time.Now(), events...)
+			err = c.enqueueEvents(events...)
 		}
 	} else if err == nil {
 		err = c.node.Ledger.Synchronize(ctx)

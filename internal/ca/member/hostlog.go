@@ -1,12 +1,11 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,6 +62,8 @@ type hostLog struct {
 	mutex       sync.Mutex
 	applied     ca.AppliedVersion
 	appliedFile *ca.StateFile[ca.AppliedVersion]
+	// sourceFiles describes, by path, the files from which the applied version was read.
+	sourceFiles map[string]fs.FileInfo
 
 	unseeded unseededState
 }
@@ -99,22 +100,11 @@ func openHostLog(n *ca.Node) (h *hostLog, err error) {
 		h.applied = ca.AppliedVersion{EnrolmentSKI: n.GetEnrolmentSKI(), Version: file}
 	}
 	// A full disk must not keep a CA from starting. The next reload submits the same events.
-	startEvents, next := h.author.PlanStart(h.predictState(), h.applied.Version, file)
-	if err := h.submitEvents(findEditTime(n), startEvents, next); err != nil {
+	if err := h.applyStart(n.GetLoadedConfig()); err != nil {
 		ca.SetErrorAlarm(n.Daemon.Alarms, alarmConfigNotSaved, daemon.SeverityCritical, err)
 	}
 	httpapi.HandleQuery(n.Daemon.Mux, "POST "+api.PathConfigApply, httpapi.AllowSameNetwork(identity.RoleOperator), h.handleReplacement)
 	return h, nil
-}
-
-// findEditTime returns when the configuration was last written. What a start submits was decided then, perhaps long ago.
-func findEditTime(n *ca.Node) (editedAt time.Time) {
-	for _, path := range []string{n.ConfigPath, n.GetLoadedConfig().ROAFile.String()} {
-		if info, err := os.Stat(path); err == nil {
-			editedAt = clock.SelectLater(editedAt, info.ModTime())
-		}
-	}
-	return cmp.Or(editedAt, time.Now())
 }
 
 // listTasks returns the tasks that every host runs.
@@ -135,21 +125,8 @@ func (h *hostLog) predictState() memberlog.State {
 	return state.ApplyEvents(queued)
 }
 
-// submitEvents queues events, and then records next as applied. It requires the mutex.
-func (h *hostLog) submitEvents(decidedAt time.Time, events []authority.Event, next memberlog.Version) error {
-	if len(events) > 0 {
-		if err := h.enqueueEvents(decidedAt, events...); err != nil {
-			return fmt.Errorf("queue the changes of the configuration: %w", err)
-		}
-	}
-	h.applied.Version = next
-	_ = h.appliedFile.SaveState(h.applied) // It raises an alarm, and the next start submits only additions again.
-	notify.Send(h.changed)
-	return nil
-}
-
-func (h *hostLog) enqueueEvents(decidedAt time.Time, events ...authority.Event) error {
-	err := h.EnqueueAt(decidedAt, events...)
+func (h *hostLog) enqueueEvents(events ...authority.Event) error {
+	err := h.Enqueue(events...)
 	if err == nil {
 		h.addUnseededEvents(events)
 		notify.Send(h.queued)
@@ -157,18 +134,24 @@ func (h *hostLog) enqueueEvents(decidedAt time.Time, events ...authority.Event) 
 	return err
 }
 
-// applyReload submits the difference from the applied version to file.
-func (h *hostLog) applyReload(ctx context.Context, file memberlog.Version) error {
+// applyReload submits the difference from the applied version to that of loaded.
+func (h *hostLog) applyReload(ctx context.Context, loaded *ca.LoadedConfig) error {
+	sourceFiles := h.statSourceFiles(loaded)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	state := h.predictState()
-	events := h.author.PlanReload(state, h.applied.Version, file)
+	state, file := h.predictState(), loaded.Version
+	applied := h.applied.RemoveItems(h.applied.Unconfirmed.SelectCommonItems(file))
+	if err := memberlog.CheckRemovals(state, applied, file); err != nil {
+		return err
+	}
+	events := h.author.PlanReload(state, applied, file)
 	if err := h.checkASPAEvents(ctx, state, events); err != nil {
 		return err
 	}
-	if err := h.submitEvents(time.Now(), events, file); err != nil {
+	if err := h.submitEvents(events, file); err != nil {
 		return err
 	}
+	h.sourceFiles = sourceFiles
 	h.file.Store(&file)
 	h.node.Daemon.Alarms.Clear(alarmROAFileBlank)
 	h.waitForOutbox(ctx, reloadCommitTimeout)
@@ -212,7 +195,7 @@ func (h *hostLog) handleReplacement(request *http.Request) (api.ConfigChanges, e
 	changes := api.ConfigChanges{Changes: append([]string{}, memberlog.DescribeDifferences(state, file)...)}
 	h.node.Daemon.Logger.Info("configuration applied", "actor", httpapi.GetCaller(request).String(), "change_count", len(changes.Changes))
 	events = append(events, h.author.ConfirmItems(state.ApplyEvents(events), file)...)
-	if err := h.submitEvents(time.Now(), events, file); err != nil {
+	if err := h.submitEvents(events, file); err != nil {
 		return api.ConfigChanges{}, httpapi.Errorf(http.StatusInsufficientStorage, "%w", err)
 	}
 	if !h.waitForOutbox(request.Context(), ca.RecordTimeout) {
@@ -250,12 +233,12 @@ func (h *hostLog) runComparisons(ctx context.Context) error {
 	var compared memberlog.State
 	var comparedFile *memberlog.Version
 	var comparedNames *[]string
+	var observed appliedObservation
 	for {
 		_, changed := h.WatchView()
 		_, isKnown := h.getState()
 		state, file, movedNames := h.predictState(), h.file.Load(), h.movedNames.Load()
-		isCompared := file == comparedFile && state.Freeze == compared.Freeze && state.ROAs.IsIdentical(compared.ROAs) &&
-			slices.Equal(state.Routers, compared.Routers) && movedNames == comparedNames && state.ASPAs.Equal(compared.ASPAs)
+		isCompared := file == comparedFile && movedNames == comparedNames && hasSameItems(state, compared)
 		if isKnown && !isCompared {
 			compared, comparedFile, comparedNames = state, file, movedNames
 			expected := ignoreAddresses(state, *file, *movedNames)
@@ -266,6 +249,7 @@ func (h *hostLog) runComparisons(ctx context.Context) error {
 			h.node.SetListAlarm(alarmConfigDiffers, "the configuration differs from the member's state, which stays in force; correct the file and "+
 				"reload, or run 'pathseal ca apply-config "+h.node.Daemon.Name+"' to", differences)
 		}
+		h.updateAppliedVersion(&observed)
 		select {
 		case <-changed:
 		case <-h.changed:
@@ -274,6 +258,11 @@ func (h *hostLog) runComparisons(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// hasSameItems compares what a file can change.
+func hasSameItems(x, y memberlog.State) bool {
+	return x.Freeze == y.Freeze && x.ROAs.IsIdentical(y.ROAs) && slices.Equal(x.Routers, y.Routers) && x.ASPAs.Equal(y.ASPAs)
 }
 
 func (h *hostLog) setMovedRouters(names []string) {
@@ -302,7 +291,7 @@ func openStandby(ctx context.Context, n *ca.Node) ([]func(context.Context) error
 		return nil, err
 	}
 	h.connections = acceptRouterConnections(n, nil)
-	n.SetReloadHook(func(reloaded *ca.LoadedConfig) error { return h.applyReload(ctx, reloaded.Version) })
+	n.SetReloadHook(func(reloaded *ca.LoadedConfig) error { return h.applyReload(ctx, reloaded) })
 	refuseJoins(n)
 	return append(h.listTasks(), h.connections.Run, h.recordStandbyCertificates), nil
 }

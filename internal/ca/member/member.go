@@ -127,7 +127,7 @@ func runMember(ctx context.Context, n *ca.Node) error {
 	m.registerRouterMetrics()
 	n.Publisher.SetPublishFunc(m.log.publishObjects)
 	n.SetReloadHook(func(reloaded *ca.LoadedConfig) error {
-		if err := m.log.applyReload(ctx, reloaded.Version); err != nil {
+		if err := m.log.applyReload(ctx, reloaded); err != nil {
 			return err
 		}
 		m.mutex.Lock()

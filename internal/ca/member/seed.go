@@ -173,8 +173,12 @@ func (h *hostLog) importState(
 	for subject, version := range recorded {
 		u.versions[subject] = max(u.versions[subject], version)
 	}
+	var latestVersion authority.Version
+	for _, event := range queued {
+		latestVersion = max(latestVersion, event.Version)
+	}
 	for _, subject := range memberlog.ListRevertedSubjects(queued, *file) { // v0.3.0 has applied this file after a rollback.
-		u.versions[subject] = max(u.versions[subject], queued[len(queued)-1].Version+1)
+		u.versions[subject] = max(u.versions[subject], latestVersion+1)
 	}
 	state = state.ApplyEvents(events)
 	net := h.SelectNetEffect(state, authority.NewVersions(u.versions), queued)

@@ -45,11 +45,11 @@ func TestTakeoverBeforeTheLogStartsAppliesOnlyTheQueuedEventsThatAreStillInForce
 	readBack := publisher.ReadBack{IsTakeover: true, HasPublishedROAs: true, ListPayloads: func() memberlog.ROAs { return nil }}
 	enrolments := map[string]rollover.Enrolment{"r1": {StartedAt: time.Now()}, "r2": {StartedAt: time.Now()}}
 	standby, active := openUnseededLog(t, memberlog.Version{}), openUnseededLog(t, memberlog.Version{})
-	require.NoError(t, standby.enqueueEvents(time.Now(), standby.author.RemoveRouter("r1"), standby.author.RemoveRouter("r2")))
+	require.NoError(t, standby.enqueueEvents(standby.author.RemoveRouter("r1"), standby.author.RemoveRouter("r2")))
 	// The file has lost the ROA while the host ran v0.3.0.
-	require.NoError(t, standby.enqueueEvents(time.Now(), standby.author.RequestROAs(memberlog.ROAs{payload}, nil)...))
+	require.NoError(t, standby.enqueueEvents(standby.author.RequestROAs(memberlog.ROAs{payload}, nil)...))
 	active.importState(enrolments, nil, readBack)
-	require.NoError(t, active.enqueueEvents(time.Now(), active.author.EnrolRouter(memberlog.Router{Name: "r1"})...))
+	require.NoError(t, active.enqueueEvents(active.author.EnrolRouter(memberlog.Router{Name: "r1"})...))
 
 	standby.importState(enrolments, active.listRecordedVersions(), readBack)
 	var change logclient.Change[memberlog.State]
