@@ -25,6 +25,46 @@ func encodeRolloverStatement(asn uint32, record api.CARolloverRecord) []byte {
 	return append(binary.BigEndian.AppendUint32([]byte("pathseal CA key rollover v1"), asn), content...)
 }
 
+// rolloverAttestation signs a record without its justification, whose fields a cache on v0.4.0 drops. No cache decodes an attestation,
+// so the justification is carried in it, with the attestation of the complete record.
+type rolloverAttestation struct {
+	revocation.Signature
+	Justification     api.Justification `json:"justification,omitzero"`
+	RecordAttestation json.RawMessage   `json:"record_attestation,omitempty"`
+}
+
+func replaceJustification(record api.CARolloverRecord, justification api.Justification) api.CARolloverRecord {
+	record.Reason, record.SuspectedAt = justification.Reason, justification.SuspectedAt
+	return record
+}
+
+func attestRollover(credentials *identity.Credentials, asn uint32, record api.CARolloverRecord) (attested api.AttestedRollover, err error) {
+	record = normalizeRolloverTimes(record)
+	attestation := rolloverAttestation{Justification: api.Justification{Reason: record.Reason, SuspectedAt: record.SuspectedAt}}
+	statement := encodeRolloverStatement(asn, replaceJustification(record, api.Justification{}))
+	attestation.Value, attestation.Chain, err = credentials.Sign(statement)
+	if err == nil && (record.Reason != "" || !record.SuspectedAt.IsZero()) {
+		attestation.RecordAttestation, err = signAttestation(credentials, encodeRolloverStatement(asn, record))
+	}
+	if err != nil {
+		return attested, err
+	}
+	attested.CARolloverRecord = record
+	attested.Attestation, err = json.Marshal(attestation)
+	return attested, err
+}
+
+// verifyRollover returns the record of attested, with the justification in its attestation.
+func verifyRollover(credentials *identity.Credentials, asn uint32, attested api.AttestedRollover) (api.CARolloverRecord, error) {
+	var attestation rolloverAttestation
+	_ = json.Unmarshal(attested.Attestation, &attestation) // verifyAttestation refuses an incomplete one.
+	record, signature := replaceJustification(attested.CARolloverRecord, attestation.Justification), attested.Attestation
+	if len(attestation.RecordAttestation) > 0 {
+		signature = attestation.RecordAttestation
+	}
+	return record, verifyAttestation(credentials, encodeRolloverStatement(asn, record), signature)
+}
+
 func signAttestation(credentials *identity.Credentials, statement []byte) ([]byte, error) {
 	value, chain, err := credentials.Sign(statement)
 	if err != nil {

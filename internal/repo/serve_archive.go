@@ -27,8 +27,7 @@ func (r *replica) registerArchiveRoutes(mux *httpapi.Mux) {
 		if err := httpapi.ReadBoundedJSON(request, identity.FederationASN, publication.MaxMessageBytes, &point); err != nil {
 			return version, err
 		}
-		statement := encodeRolloverStatement(point.ASN, point.Rollover.CARolloverRecord)
-		if err := verifyAttestation(r.process.Credentials, statement, point.Rollover.Attestation); err != nil {
+		if point.Rollover.CARolloverRecord, err = verifyRollover(r.process.Credentials, point.ASN, point.Rollover); err != nil {
 			if point.Rollover.Version > r.view.Load().state.Trust.Rollovers[point.ASN].Version {
 				r.process.Logger.Warn("CA key rollover not restored", "asn", point.ASN, "reason", err)
 			}
@@ -68,8 +67,7 @@ func (r *replica) readArchiveIndex(request *http.Request, cursor api.ArchiveCurs
 			Log: authority.ID{ASN: asn, Enrolment: owner.Log.Enrolment}, Head: owner.Log.Chain.GetHash(),
 		}
 		if record := current.Trust.Rollovers[asn]; record.Version > 0 {
-			network.Rollover.CARolloverRecord = normalizeRolloverTimes(record)
-			if network.Rollover.Attestation, err = signAttestation(r.process.Credentials, encodeRolloverStatement(asn, record)); err != nil {
+			if network.Rollover, err = attestRollover(r.process.Credentials, asn, record); err != nil {
 				return index, err
 			}
 		}
