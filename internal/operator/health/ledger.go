@@ -64,13 +64,34 @@ func FetchLedgerReport(ctx context.Context, daemons *fleet.Fleet) LedgerReport {
 	report := NewLedgerReport(summary)
 	isUnfinished := func(emergency ledger.Emergency) bool { return emergency.IsOrdered() && !emergency.Finish.IsSet() }
 	if len(summary.PendingOrders) > 0 || slices.ContainsFunc(summary.Emergencies, isUnfinished) {
-		latest, err := daemons.FetchOrderProgress(ctx, "")
+		report.Orders, err = fetchUnfinishedOrders(ctx, daemons.FetchOrderProgress, summary.PendingOrders)
 		if err != nil {
 			return LedgerReport{Error: err.Error()}
 		}
-		report.Orders = listUnfinishedOrders(latest)
 	}
 	return report
+}
+
+// fetchUnfinishedOrders asks by ID for each of pending that the first response lacks. A leader on v0.4.0 lists no earlier order.
+func fetchUnfinishedOrders(
+	ctx context.Context, fetchProgress func(context.Context, string) (api.OrderProgress, error), pending []ledger.PendingOrder,
+) ([]api.OrderProgress, error) {
+	latest, err := fetchProgress(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	orders := listUnfinishedOrders(latest)
+	for _, order := range pending {
+		if slices.ContainsFunc(orders, func(listed api.OrderProgress) bool { return listed.ID == order.ID }) {
+			continue
+		}
+		progress, err := fetchProgress(ctx, order.ID)
+		if err != nil {
+			return nil, err
+		}
+		orders = append(orders, listUnfinishedOrders(progress)...)
+	}
+	return orders, nil
 }
 
 func listUnfinishedOrders(latest api.OrderProgress) []api.OrderProgress {
