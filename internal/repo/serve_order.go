@@ -69,14 +69,19 @@ func (s *state) describeOrders(
 // mayBeUnfinished reports whether order has a key left, or an emergency that its CA can still finish, of caller unless that is 0.
 func (s *state) mayBeUnfinished(order ledger.Order, caller uint32) bool {
 	isOpen := func(emergency ledger.Emergency) bool {
-		if emergency.Finish.IsSet() || !order.HasEmergency(emergency.ID) || caller != 0 && caller != emergency.Member {
-			return false
-		}
-		member := s.Ledger.GetMember(emergency.Member)
-		return !member.IsRevoked() && member.Certification.Position < emergency.Request.Position
+		return order.HasEmergency(emergency.ID) && (caller == 0 || caller == emergency.Member) && s.isEmergencyOpen(emergency)
 	}
 	return len(s.Ledger.ListEmergencies(isOpen)) > 0 ||
 		len(s.Ledger.ListPendingOrders(caller, func(other *ledger.Order) bool { return other.ID == order.ID })) > 0
+}
+
+// isEmergencyOpen reports whether emergency is unfinished, and the enrolment that has requested it has not ended.
+func (s *state) isEmergencyOpen(emergency ledger.Emergency) bool {
+	if emergency.Finish.IsSet() {
+		return false
+	}
+	member := s.Ledger.GetMember(emergency.Member)
+	return !member.IsRevoked() && member.Certification.Position < emergency.Request.Position
 }
 
 func (s *state) addMemberProgress(progress *api.OrderProgress, caller uint32, presence federationPresence) {
@@ -117,7 +122,7 @@ func (s *state) describeMemberProgress(order *ledger.Order, asn uint32, presence
 		emergency, isRequested := s.Ledger.GetEmergency(asn, order.FormatEmergencyID(router))
 		// A CA that was cut off records its emergencies only after the deadline, at which the member was done.
 		isRequested = isRequested && (row.RemainingKeyCount > 0 || emergency.Request.Position < revocationPosition)
-		hasStarted, isUnfinished = hasStarted || isRequested, isUnfinished || isRequested && !emergency.Finish.IsSet()
+		hasStarted, isUnfinished = hasStarted || isRequested, isUnfinished || isRequested && s.isEmergencyOpen(emergency)
 	}
 	row.RouterCount = len(hasKeyLeft)
 	isCAMissing := !presence.isRunning[asn] && (row.RemainingKeyCount > 0 || isUnfinished)

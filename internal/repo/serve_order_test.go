@@ -111,6 +111,16 @@ func TestMemberStaysDoneIfItsCARecordsAnEmergencyAfterTheDeadline(t *testing.T) 
 	require.Equal(t, api.MemberDone, current.describeMemberProgress(&order, firstASN, federationPresence{}).State)
 }
 
+func TestRevokedMemberIsDoneAlthoughItsEmergencyIsUnfinished(t *testing.T) {
+	current, applyEntry := newOrderedState()
+	order := current.Ledger.ListOrders()[0]
+	applyEntry(ledger.Entry{Kind: ledger.KindEmergencyRequested, Member: firstASN, Router: "r1", ID: order.FormatEmergencyID("r1")})
+	applyEntry(orderedKeyRevocation)
+	require.Equal(t, api.MemberPurging, current.describeMemberProgress(&order, firstASN, federationPresence{}).State)
+	applyEntry(ledger.Entry{Kind: ledger.KindMemberRevoked, Member: firstASN, Basis: current.Ledger.GetPosition()})
+	require.Equal(t, api.MemberDone, current.describeMemberProgress(&order, firstASN, federationPresence{}).State)
+}
+
 func TestPresenceIsCompleteOnlyIfEveryReplicaIsCovered(t *testing.T) {
 	createAnswer := func(names ...string) api.CAPresence { return api.CAPresence{CoveredReplicas: names} }
 	assert.True(t, mergePresence([]api.CAPresence{createAnswer("a"), createAnswer("b"), createAnswer("c")}).isComplete)
