@@ -63,7 +63,13 @@ func (k *keyRollover) handleRequest(request *http.Request, input api.CARolloverR
 				err)
 		}
 	}
-	return k.getStatus(), nil
+	status := k.getStatus()
+	if input.Justification != (api.Justification{}) { // A replica on v0.4.0 acknowledges the record and drops these fields.
+		if stored, err := k.Repository.ReadCAKeys(ctx); err == nil {
+			status.Reason, status.SuspectedAt = stored.Rollover.Reason, stored.Rollover.SuspectedAt
+		}
+	}
+	return status, nil
 }
 
 // applyRequest returns the record that follows from input.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"pathseal.example/pathseal/internal/model"
 )
 
 // ReasonRecovery is the Gap.Reason of a period whose entries a recovery may have lost.
@@ -37,6 +39,16 @@ type Summary struct {
 	PendingOrders []PendingOrder `json:"pending_orders,omitempty"`
 	// Recoveries lists the periods whose entries a recovery of the repository may have lost.
 	Recoveries []Gap `json:"recoveries,omitempty"`
+	// SuspectedCAKeys has the latest CA key rollover of each member, if that has a suspicion. The repository adds them from its records.
+	SuspectedCAKeys []SuspectedCAKey `json:"suspected_ca_keys,omitempty"`
+}
+
+// SuspectedCAKey is the rollover of a member's CA key SKI. Request has no Position, and FinishedAt is zero while it is in progress.
+type SuspectedCAKey struct {
+	Member     uint32    `json:"member"`
+	SKI        model.SKI `json:"ski"`
+	Request    Decision  `json:"request"`
+	FinishedAt time.Time `json:"finished_at,omitzero"`
 }
 
 // BuildSummary answers query at the time now.

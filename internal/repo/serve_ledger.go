@@ -216,6 +216,7 @@ func (r *replica) serveLedgerSummary(writer http.ResponseWriter, request *http.R
 	}
 	summary := current.Ledger.BuildSummary(query, r.clock.GetTime())
 	revocations.ApplyRecords(summary.Keys, records)
+	summary.SuspectedCAKeys = current.Trust.listSuspectedCAKeys(summary.Members)
 	var content bytes.Buffer
 	err = gob.NewEncoder(&content).Encode(summary)
 	if err == nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki"
 )
@@ -63,6 +64,25 @@ func normalizeRolloverTimes(record api.CARolloverRecord) api.CARolloverRecord {
 	record.StartedAt, record.PhaseStartedAt = clock.NormalizeTime(record.StartedAt), clock.NormalizeTime(record.PhaseStartedAt)
 	record.SuspectedAt = clock.NormalizeTime(record.SuspectedAt)
 	return record
+}
+
+func (t trustState) listSuspectedCAKeys(members []ledger.Member) (keys []ledger.SuspectedCAKey) {
+	for _, member := range members {
+		record := normalizeRolloverTimes(t.Rollovers[member.ASN])
+		if record.SuspectedAt.IsZero() {
+			continue
+		}
+		request := ledger.Decision{At: record.StartedAt, Actor: record.Actor, SuspectedAt: record.SuspectedAt}
+		if ledger.ValidateReason(record.Reason) == nil {
+			request.Reason = record.Reason
+		}
+		key := ledger.SuspectedCAKey{Member: member.ASN, SKI: record.OldSKI, Request: request}
+		if !record.IsInProgress() {
+			key.FinishedAt = record.PhaseStartedAt
+		}
+		keys = append(keys, key)
+	}
+	return keys
 }
 
 func (t trustState) formatHash() string { return hex.EncodeToString(t.Hash[:]) }

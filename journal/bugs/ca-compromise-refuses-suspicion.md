@@ -6,9 +6,9 @@ A model tester found it. `federation revoke` and `ca rollover` refused the `--re
 
 **Fix.** The revocation's request carries both into `member_revoked`, also without the key store. A repetition with an earlier suspicion moves the start,
 and adds no row. A CA key rollover's record carries them to the trust anchor, which writes them into `ca_key_replaced`. With a suspicion, the
-report has a row from then until that entry. It has none while the rollover is unfinished. The trust anchor's own rollover refuses both.
+report has a row from then until that entry. An [unfinished rollover](stalled-ca-rollover-is-reported-compliant.md) has one too. The trust anchor's own rollover refuses both.
 
 **Test.** `TestCompromisesOfCAsCountFromTheirSuspicion`.
 
-**Cost.** The request file, the rollover's record and the ledger's summary have new optional fields. A CA, replica or trust anchor on v0.4.0 drops them,
-and such a replica cannot verify the attestation of a record that has them. Without the flags, nothing changes.
+**Cost.** The request file, the rollover's record and the ledger's summary have new optional fields. A CA, replica or trust anchor on v0.4.0 drops them.
+Without the flags, nothing changes.

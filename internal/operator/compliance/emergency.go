@@ -49,11 +49,7 @@ func listEmergencies(summary *ledger.Summary) []*Entry {
 	for _, member := range summary.Members {
 		members[member.ASN] = member
 		entries = append(entries, listMemberRevocations(member, keysByEnrolmentEnd, summary)...)
-		for _, replacement := range member.CAKeyCompromises {
-			entry := newEmergencyEntry(member.ASN, replacement)
-			entry.ASN, entry.Cause, entry.EndedAt, entry.Note = member.ASN, ledger.CauseEmergency, replacement.At, "the member replaced its CA key"
-			entries = append(entries, entry)
-		}
+		entries = append(entries, listCAKeyCompromises(member, summary.SuspectedCAKeys)...)
 	}
 	rollovers := map[memberRouter][]rollover{}
 	for index := range summary.Emergencies {

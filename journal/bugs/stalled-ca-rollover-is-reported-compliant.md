@@ -1,0 +1,13 @@
+# The stalled rollover of a suspected CA key had no row in the key report
+
+Found by a model tester.
+
+**Symptom.** The report was `compliant` three hours after the suspicion, while the key was certified.
+
+**Cause.** The ledger gets the suspicion only when the old key ends.
+
+**Fix.** The summary includes each member's latest rollover record if that has a suspicion. It gets a row unless the ledger has one.
+
+**Test.** `TestSuspectedCAKeyHasOneRowFromTheStartOfItsRollover`, `TestLedgerSummaryHasTheSuspicionOfACAKeyRollover`.
+
+**Cost.** The summary has a new field, which v0.4.0 ignores.
