@@ -168,6 +168,8 @@ func TestMemberMovesToItsOwnCAAndBackWithoutLosingARoute(t *testing.T) {
 	require.NoError(t, config.Write(l.ResolvePath(hosted.ConfigFile), &ca.HostedSettings{EventLogFile: "events.jsonl"}))
 	labtest.RunJSON(t, nil, l.buildFederationCommand("host", "--asn=64502", "--backup", resolve("import"),
 		"--identity", resolve("backup.key"))...)
+	// The command returns once the files are stored, and the CA starts in the background.
+	testutil.WaitUntil(t, labTimeout, "the hosted CA has started", func() bool { return l.getState(l.active, asn) != api.HostedStopped })
 	require.Equal(t, api.LeaseStandby, l.getState(l.active, asn))
 	runAt(l.active.APIAddress, "ca", "takeover")
 	runAt(l.listServers(), "rollover", "start", "r4", "--wait")
