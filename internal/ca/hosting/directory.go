@@ -117,6 +117,9 @@ func checkDirectory(directory string, asn uint32) error {
 	if authority.ASN() != asn {
 		return fmt.Errorf("%s has the TLS authority of AS%d, expected AS%d", directory, authority.ASN(), asn)
 	}
+	if err := authority.CheckIntegrity(); err != nil {
+		return fmt.Errorf("%s: %w", filepath.Join(directory, identity.AuthorityFileName), err)
+	}
 	_, issuerErr := ca.LoadIssuer(filepath.Join(directory, ca.KeyFileName), filepath.Join(directory, ca.CertificateFileName), asn)
 	_, talErr := ca.LoadPEMFile(filepath.Join(directory, ca.TALFileName), rpki.ParseTAL)
 	return cmp.Or(issuerErr, talErr)

@@ -1,9 +1,11 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -70,6 +72,24 @@ func LoadAuthority(directory string) (*Authority, error) {
 		return nil, config.NewFileError(path, err)
 	}
 	return authority, nil
+}
+
+// CheckIntegrity returns an error if the key is not the certified one, or the certificate lacks the signature of the root that it names.
+// It uses no key store and no clock.
+func (a *Authority) CheckIntegrity() error {
+	if a.certificate == nil {
+		return a.newUncertifiedError()
+	}
+	if !isSameKey(a.key.Public(), a.certificate.PublicKey) {
+		return errors.New("the key does not match the certificate")
+	}
+	roots, err := parseBlocks(a.rootPEM, certificateBlock, x509.ParseCertificate)
+	for _, root := range roots {
+		if bytes.Equal(root.SubjectKeyId, a.certificate.AuthorityKeyId) {
+			return a.certificate.CheckSignatureFrom(root)
+		}
+	}
+	return err
 }
 
 func parseAuthority(text []byte) (authority *Authority, err error) {
