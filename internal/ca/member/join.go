@@ -105,7 +105,7 @@ func (m *joinServer) checkToken(state memberlog.State, input api.JoinRequest, ke
 	if revoked := m.findVoidingRevocation(token); revoked != "" {
 		return refuseToken("the token was revoked with the credentials of %s", revoked)
 	}
-	return token, checkRouterName(state, token)
+	return token, m.checkJoiningRouter(state, token)
 }
 
 func readJoinRequest(request *http.Request) (input api.JoinRequest, key *x509.CertificateRequest, err error) {

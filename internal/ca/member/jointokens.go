@@ -119,7 +119,7 @@ func (m *joinServer) handleTokenRequest(request *http.Request, input api.JoinTok
 		if len(state.JoinTokens.SelectUnexpired(logged.CreatedAt)) >= maxTokenCount {
 			return nil, httpapi.Errorf(http.StatusTooManyRequests, "AS%d has the maximum of %d unexpired tokens", author.Member, maxTokenCount)
 		}
-		return []authority.Event{author.IssueToken(logged)}, checkRouterName(state, logged)
+		return []authority.Event{author.IssueToken(logged)}, m.checkJoiningRouter(state, logged)
 	})
 	if err != nil {
 		return api.JoinToken{}, err
@@ -131,10 +131,17 @@ func (m *joinServer) handleTokenRequest(request *http.Request, input api.JoinTok
 	return described, nil
 }
 
-func checkRouterName(state memberlog.State, token memberlog.JoinToken) error {
-	if token.Role == identity.RoleRouter && !token.MayReplace && state.Routers.HasRouter(token.Name) {
+// checkJoiningRouter returns an error if token is a router's, and state does not allow its name or its AS number.
+func (m *joinServer) checkJoiningRouter(state memberlog.State, token memberlog.JoinToken) error {
+	if token.Role != identity.RoleRouter {
+		return nil
+	}
+	if !token.MayReplace && state.Routers.HasRouter(token.Name) {
 		return httpapi.Errorf(http.StatusPreconditionFailed,
 			"router %q is already enrolled: to give it a new host or new credentials, create a token with --replace", token.Name)
+	}
+	if _, err := m.normalizeRouterASN(m.buildJoinedRouter(state, token, api.JoinRequest{}).ASN); err != nil {
+		return httpapi.Errorf(http.StatusPreconditionFailed, "router %q: %v: create a token with another --router-asn", token.Name, err)
 	}
 	return nil
 }

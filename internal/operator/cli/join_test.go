@@ -164,6 +164,10 @@ wait_until has_output '64496 +lulea +active' pathseal key list
 
 pathseal join "$(create_token router lulea --replace)" --directory second
 grep -x 'asn = 64496' second/router.toml
+token=$(create_token router lulea --replace)
+pathseal federation certify federation as64500-request.json --asn 64500 --additional-asn '' --replace --output response.json
+wait_until has_output 'another --router-asn' create_token router lulea --replace
+has_output 'another --router-asn' pathseal join "$token" --directory refused
 pathseal join "$(create_token router lulea --replace --router-asn 64500)" --directory third
 grep -x 'asn = 64500' third/router.toml
 `)
