@@ -132,6 +132,18 @@ wait_until has_route unsigned
 # The trust anchor's own key is in a file, so it withdraws the member's certificate.
 wait_until has_output ca_not_certified as_federation health --server 127.0.2.10:8443
 `)
+	store.SendSignal(syscall.SIGCONT)
+	shell.Run("wait_until has_output 'is revoked by the federation' pathseal repo status --server 127.0.1.1:8443")
+}
+
+func TestRestartedTrustAnchorReportsTheHungStoreOfTheRoot(t *testing.T) {
+	shell, store := startGuideFederation(t), keystoretest.StartToken(t)
+	shell.Run(tlsFunctions + keyStoreFunctions + fmt.Sprintf("pathseal ca key-store federation '%s'; replace_tls_root", store.URI))
+	store.SendSignal(syscall.SIGSTOP)
+	shell.Run(`
+has_output 'router keys of AS64500 are revoked' pathseal federation revoke federation --asn 64500 --credentials federation/tls/operator
+wait_until has_output ca_not_certified as_federation health --server 127.0.2.10:8443
+`)
 	shell.Run("stop_daemon federation/ca; start_daemon ca federation/ca; wait_until has_output key_store_unavailable as_federation health")
 	store.SendSignal(syscall.SIGCONT)
 	shell.Run("wait_until has_output 'is revoked by the federation' pathseal repo status --server 127.0.1.1:8443")
