@@ -132,8 +132,7 @@ func (d *Dialer) maintainConnection(ctx context.Context, address string) {
 	backOff := retry.NewBackOff(d.computePingTimeout())
 	disconnectedAt, isFailureLogged := time.Now(), false
 	for ctx.Err() == nil {
-		certificate := d.options.Credentials.GetCertificate()
-		connection, err := d.openConnection(ctx, address)
+		connection, certificate, err := d.openConnection(ctx, address)
 		if err == nil {
 			d.setOutage(address, nil)
 			logger.Info("connected to the CA")
@@ -156,10 +155,11 @@ func (d *Dialer) maintainConnection(ctx context.Context, address string) {
 	}
 }
 
-func (d *Dialer) openConnection(ctx context.Context, address string) (_ *upgradedConnection, err error) {
+// openConnection also returns the certificate that the handshake has presented, which may have been replaced during the dial.
+func (d *Dialer) openConnection(ctx context.Context, address string) (_ *upgradedConnection, certificate []byte, err error) {
 	plain, err := host.Dial(ctx, &net.Dialer{Timeout: dialTimeout}, address)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, upgradeTimeout)
 	defer cancel()
@@ -174,27 +174,35 @@ func (d *Dialer) openConnection(ctx context.Context, address string) (_ *upgrade
 	asn := d.options.Credentials.Identity().ASN
 	settings := d.options.Credentials.NewClientConfig(identity.AcceptRole(asn, identity.RoleCA))
 	settings.ServerName = identity.FormatServerName(asn)
+	selectCertificate := settings.GetClientCertificate
+	settings.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		selected, err := selectCertificate(request)
+		if err == nil {
+			certificate = selected.Certificate[0]
+		}
+		return selected, err
+	}
 	secured := tls.Client(plain, settings)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+Path, nil)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocolName}}
 	d.instances.writeHeaders(request.Header)
 	if err := request.Write(secured); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	reader := bufio.NewReader(http.MaxBytesReader(nil, secured, maxHeaderBytes))
 	response, err := http.ReadResponse(reader, request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode != http.StatusSwitchingProtocols {
-		return nil, httpapi.ReadError(response)
+		return nil, nil, httpapi.ReadError(response)
 	}
 	buffered, _ := reader.Peek(reader.Buffered())
-	return newUpgradedConnection(secured, secured.ConnectionState(), buffered), nil
+	return newUpgradedConnection(secured, secured.ConnectionState(), buffered), certificate, nil
 }
 
 // serveConnection returns the reason for which connection has ended.

@@ -1,8 +1,10 @@
 package reverse
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -197,7 +199,8 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 	federation := identitytest.NewFederation(t)
 	authority := startCA(t, federation.IssueCredentials(testASN, identity.RoleCA, "ca"), "127.0.0.1:0")
 	credentials := federation.IssueCredentials(testASN, identity.RoleRouter, "r1")
-	silent := testutil.Must(NewDialer(DialerOptions{Credentials: credentials}).openConnection(t.Context(), authority.address))
+	silent, _, err := NewDialer(DialerOptions{Credentials: credentials}).openConnection(t.Context(), authority.address)
+	require.NoError(t, err)
 	defer func() { _ = silent.Close() }()
 	testutil.WaitForSuccess(t, time.Minute, func() error {
 		_, err := authority.waitForConnection(t.Context(), "r1")
@@ -251,6 +254,30 @@ func TestRenewalReplacesTheConnectionAndRevocationEndsIt(t *testing.T) {
 	router.waitForOutage(t, "bad certificate")
 	_, err := authority.callRouter(t.Context(), "router")
 	require.ErrorIs(t, err, ErrNotConnected)
+}
+
+func TestConnectionIsKeptIfTheCertificateIsReplacedBeforeItsHandshake(t *testing.T) {
+	t.Parallel()
+	federation, directory := identitytest.NewFederation(t), t.TempDir()
+	issuer := federation.GetAuthority(testASN)
+	authority := startCA(t, federation.IssueCredentials(testASN, identity.RoleCA, "ca"), "127.0.0.1:0")
+	credentials := testutil.Must(identity.Load(testutil.Must(issuer.IssueFiles(directory, identity.RoleRouter, "r1"))))
+	// The proxy forwards only the first connection.
+	proxy := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+	startRouter(t, credentials, "r1", proxy.Addr().String())
+	downstream := testutil.Must(proxy.Accept())
+	require.NoError(t, proxy.Close())
+	previous := credentials.GetCertificate()
+	testutil.Must(issuer.IssueFiles(directory, identity.RoleRouter, "r1"))
+	isReplaced := func() bool { return !bytes.Equal(previous, credentials.GetCertificate()) }
+	testutil.WaitUntil(t, time.Minute, "the certificate is replaced", isReplaced)
+	upstream := testutil.Must(net.Dial("tcp", authority.address))
+	defer func() { _, _ = upstream.Close(), downstream.Close() }()
+	go func() { _, _ = io.Copy(upstream, downstream) }()
+	go func() { _, _ = io.Copy(downstream, upstream) }()
+	for range 3 {
+		authority.waitForAnswer(t, "r1", "r1 ca input")
+	}
 }
 
 func TestRouterThatSentNoInstancesOverlapsWithNoOther(t *testing.T) {
