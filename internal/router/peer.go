@@ -77,8 +77,6 @@ type link struct {
 	relay       linkRelay
 	missingKeys *missingKeyExchange
 	round       roundState
-	// refreshRequested signals a ROUTE-REFRESH from the peer.
-	refreshRequested chan struct{}
 }
 
 func (r *router) newPeer(tx *rib.Tx, settings *PeerConfig) *peer {
@@ -164,7 +162,6 @@ func (p *peer) Serve(session *bgp.Session) error {
 		}
 	})
 	writer.Go(current.runRelay)
-	writer.Go(current.requestReplacements)
 	writer.Go(current.exchangeMissingKeys)
 	session.Close(current.readMessages())
 	writer.Wait()
@@ -184,7 +181,6 @@ func (l *link) handleMessage(message bgp.Message) error {
 	if message.Type == bgp.TypeRouteRefresh {
 		if _, isKnown := bgp.ParseRouteRefresh(message.Body); isKnown {
 			l.peer.scheduleRefresh()
-			notify.Send(l.refreshRequested)
 		}
 	}
 	return nil
@@ -261,7 +257,7 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 	r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) {
 		sender := r.egress.AddSender(tx, session, p.receiver.Source(), exportPolicy)
 		started = &link{peer: p, session: session, sender: sender, ended: make(chan struct{}),
-			relay: p.newLinkRelay(session), missingKeys: newMissingKeyExchange(), refreshRequested: make(chan struct{}, 1)}
+			relay: p.newLinkRelay(session), missingKeys: newMissingKeyExchange()}
 		p.receiver.ExpectTable(session)
 		r.stations.AddSession(tx, &station.Session{
 			Session: session, ASN: p.config.ASN, Source: p.receiver.Source(), AwaitsTable: p.receiver.AwaitsEndOfRIB,

@@ -121,7 +121,7 @@ func (l *link) waitUntilAdvertising() bool {
 		}
 		_ = l.session.Write(bgp.AppendRouteRefresh(nil, bgp.IPv4)) // An error ends the session.
 	}
-	return waitFor(l.relay.peerReady) && waitFor(r.advertising) && l.waitForCompleteTable()
+	return waitFor(l.relay.peerReady) && waitFor(r.advertising) && l.waitForLateDeferral()
 }
 
 // waitForNewOffer returns when the router's view allows BGPsec on a new session, or the session has ended.

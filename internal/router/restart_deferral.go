@@ -320,8 +320,8 @@ func (r *router) runDeferral(ctx context.Context, start time.Duration, awaitsTab
 		if isComplete {
 			gates.openAllGates()
 		}
-		if awaitsTables {
-			r.openRetainingPeerGate(isComplete)
+		if awaitsTables && mayAdvertise && !isClosed(r.retainingPeerGates.routes) {
+			close(r.retainingPeerGates.routes)
 		}
 		if startsAdvertising {
 			close(r.advertising)

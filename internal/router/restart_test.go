@@ -81,7 +81,7 @@ func TestRestartedPeerGetsRecentChangesBeforeTheTable(t *testing.T) {
 	require.Less(t, readField(restarted, &precedingRouteCount), routeCount/2)
 }
 
-func TestPeerThatRetainsRoutesGetsOnlyTheCompleteTable(t *testing.T) {
+func TestPeerThatRetainsRoutesGetsEndOfRIBOnlyAfterTheCompleteTable(t *testing.T) {
 	for name, keepsDataDirectory := range map[string]bool{"restart": true, "empty data directory": false} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, time.Hour)
@@ -101,19 +101,22 @@ func TestPeerThatRetainsRoutesGetsOnlyTheCompleteTable(t *testing.T) {
 			early.announceUnsigned(0, 1)
 			early.sendEndOfRIB()
 
-			// While a peer is missing, the router has a provisional route and loses it again.
+			// While a peer is missing, the router passes a route and its withdrawal on.
 			h.waitForReceived(api.ReceivedCounts{Unsigned: 1})
-			early.waitForRoutes(1, nil)
-			time.Sleep(300 * time.Millisecond)
+			countRoutes := func() int {
+				retaining.mutex.Lock()
+				defer retaining.mutex.Unlock()
+				return len(retaining.routes)
+			}
+			waitForValue(t, "route count", 2, countRoutes)
 			early.send(bgp.AppendWithdrawals(nil, []bgp.Prefix{makePrefix(0)}))
-			h.waitForReceived(api.ReceivedCounts{})
+			waitForValue(t, "route count", 1, countRoutes)
 
 			late := h.connectPeer(upstreamASN, true)
 			late.announceUnsigned(0, 2)
 			late.sendEndOfRIB()
 			waitForValue(t, "End-of-RIB count", 2, func() int { return len(readField(retaining, &retaining.endOfRIBRouteCounts)) })
 			require.Equal(t, []int{3, 3}, readField(retaining, &retaining.endOfRIBRouteCounts))
-			require.Zero(t, readField(retaining, &retaining.withdrawalCount))
 		})
 	}
 }

@@ -1,5 +1,3 @@
 # A scheduled drain made a joint restart lose routes
 
-A model tester found it. Any drain in the island released the provisional table.
-
-The cause, the fix and the tests are in [restarted-router-withholds-unsigned-routes](restarted-router-withholds-unsigned-routes.md).
+A model tester found that any drain in the island defeated the attempted fix of [joint-restart-withdraws-retained-routes](joint-restart-withdraws-retained-routes.md). That fix is reverted, so this is the same open bug.

@@ -1,23 +1,17 @@
-# A joint restart withdrew retained routes
+# A joint restart withdraws retained routes
 
-A model tester found it. Four routers restarted, one of them 25 s late. A router that kept running lost 20 of 20 prefixes for 15 s.
-A router that restarted with an empty data directory made its peers drop all of its routes.
+**Partly open.** A model tester found it. Four routers restarted, one of them 25 s late. A router that kept running lost 20 of 20 prefixes for 15 s.
 
-**Cause.** A restarted router advertised its partial table after 10 to 20 s. A provisional route replaced the retained one, and was then withdrawn. Without its data directory, a router took the start for a first one.
+**Cause.** A restarted router advertises its partial table after 10 to 20 s. A provisional route replaces the retained one, and is then withdrawn.
 
-**Fix.** A router sets `FeatureRetainsRoutes` in its OPEN if it has the peer's routes, none of them invalid, can keep them for two restart times, and is in no deferral of its own.
-Such a peer gets routes only when the table is complete, after `restart_time`, or once [the retained routes need replacements](restarted-router-withholds-unsigned-routes.md).
+**State.** Its script passes (12 of 12 runs), because a signing iBGP peer sends a best external route instead of that withdrawal.
+With an iBGP peer that does not sign, [the routes are still lost](../../knownissues/scripts/joint-restart-beside-unsigned-border-loses-routes).
 
-With an empty data directory, own routes in the kernel's table prove a restart. A router without `kernel_table` has no forwarding state to lose, so it sets the Forwarding State bit,
-and defers only the sessions with that feature or with a restarted Pathseal peer. A real first start waits for nothing.
+**Reverted fix.** A retaining Pathseal peer got routes only once the table was complete, or after `restart_time`. Some peer is always down, so most restarts then
+[withheld every change](restarted-router-withholds-changes.md) for two minutes. Releasing the table at a change does not help: the router withdraws only what it has advertised.
 
 | Other option | Why not |
 |---|---|
 | Hold withdrawals back until End-of-RIB | A withdrawal may stem from a revocation upstream, which the router cannot tell. |
 | Delay every peer that has sent End-of-RIB | A restarted peer sends it early, and then waits for this router's table. |
-| A marker outside the data directory | It needs a writable path, and a name that tells routers on one host apart. |
-
-**Test.** `TestPeerThatRetainsRoutesGetsOnlyTheCompleteTable` fails without the fix.
-
-**Cost.** A feature bit. While one of its peers is missing, a restarted router sends changes to retaining peers after up to `restart_time`, instead of 10 to 20 s.
-Other vendors' routers and earlier releases do not set the bit, and are treated as before.
+| Wait only for the peers that had a session before the restart | Not tried. It needs a stored list, and still withholds changes if one of them stays down. |

@@ -29,6 +29,9 @@ func (m *Machine) startEmergency(emergency *Rollover, now time.Time) {
 			if r.isExpedited() && r.Phase == api.PhasePublish { // A repeated request must not postpone its deadline.
 				publishingSince = r.PhaseStartedAt
 			}
+			if r.isExpedited() && emergency.isExpedited() {
+				emergency.firstStartedAt = cmp.Or(r.firstStartedAt, r.StartedAt)
+			}
 			emergency.StageDeadline = cmp.Or(emergency.StageDeadline, r.StageDeadline)
 			m.finishRollover(r, api.PhasePreempted, now)
 		}
@@ -126,7 +129,7 @@ func (m *Machine) HasEmergency() bool {
 // computeContactDeadline returns when an emergency stops retrying a router that does not answer.
 // The time includes the wait for this process's first call, which precedes r.StartedAt.
 func (m *Machine) computeContactDeadline(r *Rollover) time.Time {
-	waitingSince := clock.SelectEarlier(clock.SelectLater(r.RequestedAt, m.recoveredAt), r.StartedAt)
+	waitingSince := clock.SelectEarlier(clock.SelectLater(r.RequestedAt, m.recoveredAt), cmp.Or(r.firstStartedAt, r.StartedAt))
 	stallTimeout := m.Policy.Cycle.EmergencyStallTimeout()
 	failingSince := m.contact.firstFailedAt
 	if !m.contact.timedOutAt.IsZero() { // The timeout has ended long after the router's failure.
@@ -216,6 +219,9 @@ func (m *Machine) computeEmergencyDrainLimit(r *Rollover) time.Time {
 	}
 	if switchStartedAt.Sub(r.StartedAt) <= maxSwitchDelay || r.SwitchResult == api.SwitchUnreachable {
 		deadline = clock.SelectEarlier(deadline, r.StartedAt.Add(cycle.EmergencyStageTimeout()+cycle.EmergencyDrainTimeout()))
+	}
+	if r.SwitchResult == api.SwitchUnreachable && !r.firstStartedAt.IsZero() {
+		deadline = clock.SelectEarlier(deadline, r.firstStartedAt.Add(cycle.EmergencyStageTimeout()+cycle.EmergencyDrainTimeout()))
 	}
 	return deadline
 }

@@ -173,3 +173,12 @@ func TestRestartedCAAwaitsEvidenceOfARestartingSigner(t *testing.T) {
 	h.runFor(30*time.Second, time.Second)
 	h.checkPublished(oldSKI, true)
 }
+
+func TestRepeatedEmergenciesDoNotPostponeTheRevocationOfAnUnreachableSigner(t *testing.T) {
+	h, oldSKI := startStalledEmergency(t, func(evidence *api.GateEvidence) { evidence.IsRetaining = true })
+	for range int(testCycle * 6 / 10 / (4 * time.Second)) {
+		h.runFor(4*time.Second, time.Second)
+		h.startRequest(api.RolloverRequest{Emergency: true})
+	}
+	h.checkPublished(oldSKI, false)
+}

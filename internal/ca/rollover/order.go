@@ -122,11 +122,13 @@ func (m *Machine) isOrderWaiting(r *Rollover) bool {
 	if !r.isOrdered() || earlier == nil || !earlier.isOrdered() {
 		return r.isOrdered() && m.isRevokingExpedited()
 	}
-	var remainingStage time.Duration
-	if earlier.Phase != api.PhaseSwitch {
-		remainingStage = max(earlier.StartedAt.Add(m.Policy.Cycle.FreshnessLimit()).Sub(r.RequestedAt), 0)
+	switchAt := m.computeLatestSwitchTime(earlier, &Key{})
+	if earlier.Phase == api.PhaseSwitch {
+		switchAt = r.RequestedAt
+	} else if stageEnd := earlier.StartedAt.Add(m.Policy.Cycle.FreshnessLimit()); r.RequestedAt.Before(stageEnd) { // Otherwise its gate is held.
+		switchAt = clock.SelectEarlier(switchAt, stageEnd)
 	}
-	return r.OrderDeadline.Sub(earlier.OrderDeadline) > remainingStage
+	return r.OrderDeadline.Sub(m.computeDeliveredKeyDeadline(earlier)) > max(switchAt.Sub(r.RequestedAt), 0)
 }
 
 // startOrderedEmergency needs no switch if the active key is newer than the order.
@@ -140,13 +142,18 @@ func (m *Machine) startOrderedEmergency(r *Rollover, now time.Time) {
 	m.startDrain(r, r.CompromisedSKIs, now)
 }
 
+// computeDeliveredKeyDeadline returns the earlier of the deadlines of r's order and of the router's key, or zero if there is none.
+func (m *Machine) computeDeliveredKeyDeadline(r *Rollover) time.Time {
+	if key := m.findDeliveredKey(); key != nil && key.isUnrevoked() {
+		return clock.SelectEarliestSet(r.OrderDeadline, key.Retirement.Deadline)
+	}
+	return r.OrderDeadline
+}
+
 // computeLatestSwitchTime returns when r must leave the stage for a key's deadline, or zero if there is none.
 // The switch then precedes the signing stop, after which the router would send its routes unsigned.
 func (m *Machine) computeLatestSwitchTime(r *Rollover, standby *Key) time.Time {
-	cycle, deadline := m.Policy.Cycle, r.OrderDeadline
-	if key := m.findDeliveredKey(); key != nil && key.isUnrevoked() {
-		deadline = clock.SelectEarliestSet(deadline, key.Retirement.Deadline)
-	}
+	cycle, deadline := m.Policy.Cycle, m.computeDeliveredKeyDeadline(r)
 	if deadline.IsZero() {
 		return deadline
 	}

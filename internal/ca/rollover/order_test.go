@@ -219,3 +219,28 @@ func TestOrderThatCloselyFollowsAnotherStagesItsKeyForTwoCycles(t *testing.T) {
 	require.Len(t, h.router.History, 2)
 	require.Zero(t, h.countEvents(api.EventGateOverridden))
 }
+
+// runAndOrder records an order with the default deadline after delay.
+func (h *orderHarness) runAndOrder(delay time.Duration, id string) {
+	h.runFor(delay, testCycle/10)
+	h.recorded = h.recorded.ApplyEntries(ledger.Entry{
+		Kind: ledger.KindReplacementOrdered, ID: id, Time: h.now, ExpiresAt: h.now.Add(testPolicy.Cycle.DefaultOrderDuration()), Actor: "federation",
+	})
+	h.followLedger()
+}
+
+func TestThirdOrderWaitsForTheSwitchThatTheFirstDeadlineForces(t *testing.T) {
+	h := startTwoOrders(t, testCycle*8/10, testPolicy.Cycle.DefaultOrderDuration())
+	h.runAndOrder(testCycle*9/10, "third")
+	h.checkPhase("later-r1", api.PhaseStage)
+	h.checkPhase("third-r1", api.PhaseQueued)
+}
+
+func TestOrderPreemptsOneWhoseStageGateIsHeld(t *testing.T) {
+	h := addOrder(newHarness(t), 6*testCycle)
+	h.blockedPhase, h.blockedEvidence = api.PhaseStage, createBlockingRouterEvidence()
+	h.followLedger()
+	h.runAndOrder(testCycle*31/10, "later")
+	h.checkPhase(orderedID, api.PhasePreempted)
+	h.checkPhase("later-r1", api.PhaseStage)
+}

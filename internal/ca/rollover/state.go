@@ -163,6 +163,8 @@ type observations struct {
 	evidenceAt time.Time
 	// progressAt is when the drain last made progress, and peakAt when it had the most routes left.
 	progressAt, peakAt time.Time
+	// firstStartedAt is the start of the first expedited emergency that this one repeats, or zero.
+	firstStartedAt time.Time
 	// failureSeenAt is when mayHaveFailedRouter last held for the drain's evidence.
 	failureSeenAt time.Time
 	// isUnrecorded means that the rollover is an emergency whose request the ledger lacks.

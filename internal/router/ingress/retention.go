@@ -136,7 +136,7 @@ func (r *Receiver) computeRetentionDeadline(session *bgp.Session) time.Duration 
 }
 
 // PromisesRetention reports whether a session that starts now may have bgp.FeatureRetainsRoutes. replaced is the session that it
-// would replace, or nil. Routes that have become invalid need their replacements at once.
+// would replace, or nil.
 func (r *Receiver) PromisesRetention(replaced *bgp.Session) bool {
 	deadline := time.Duration(r.retentionDeadline.Load())
 	if !r.IsRetaining() {
@@ -147,7 +147,7 @@ func (r *Receiver) PromisesRetention(replaced *bgp.Session) bool {
 	}
 	var counts rib.SourceCounts
 	r.table.Read(func(tx *rib.ReadTx) { counts = tx.GetCounts(r.source) })
-	return counts.PrefixCount > 0 && counts.States[model.RouteInvalid] == 0 && deadline-clock.Now() >= 2*r.pipeline.options.RestartTime
+	return counts.PrefixCount > 0 && deadline-clock.Now() >= 2*r.pipeline.options.RestartTime
 }
 
 // DropRetainedRoutes withdraws the retained routes at once.
