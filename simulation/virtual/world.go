@@ -24,7 +24,7 @@ const (
 	// checksPerCollection is how many heap checks share one chance to collect at that limit; the others need twice as much.
 	// The allocated bytes differ slightly between two runs, and each chance near the limit could fall differently.
 	checksPerCollection = 16
-	heapCheckPeriod = time.Second
+	heapCheckPeriod     = time.Second
 )
 
 // World is a host.Host that serves each caller as a process of one of its machines.

@@ -125,7 +125,7 @@ func (m *Machine) isOrderWaiting(r *Rollover) bool {
 	switchAt := m.computeLatestSwitchTime(earlier, &Key{})
 	if earlier.Phase == api.PhaseSwitch {
 		switchAt = r.RequestedAt
-	} else if stageEnd := earlier.StartedAt.Add(m.Policy.Cycle.FreshnessLimit()); r.RequestedAt.Before(stageEnd) { // Otherwise its gate is held.
+	} else if stageEnd := earlier.StartedAt.Add(m.Policy.Cycle.FreshnessLimit()); r.RequestedAt.Before(stageEnd) { // Its gate is not held.
 		switchAt = clock.SelectEarlier(switchAt, stageEnd)
 	}
 	return r.OrderDeadline.Sub(m.computeDeliveredKeyDeadline(earlier)) > max(switchAt.Sub(r.RequestedAt), 0)

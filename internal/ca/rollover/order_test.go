@@ -224,7 +224,8 @@ func TestOrderThatCloselyFollowsAnotherStagesItsKeyForTwoCycles(t *testing.T) {
 func (h *orderHarness) runAndOrder(delay time.Duration, id string) {
 	h.runFor(delay, testCycle/10)
 	h.recorded = h.recorded.ApplyEntries(ledger.Entry{
-		Kind: ledger.KindReplacementOrdered, ID: id, Time: h.now, ExpiresAt: h.now.Add(testPolicy.Cycle.DefaultOrderDuration()), Actor: "federation",
+		Kind: ledger.KindReplacementOrdered, ID: id, Time: h.now, Actor: "federation",
+		ExpiresAt: h.now.Add(testPolicy.Cycle.DefaultOrderDuration()),
 	})
 	h.followLedger()
 }
