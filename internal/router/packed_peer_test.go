@@ -108,6 +108,8 @@ type packedPeer struct {
 	requests     []packed.Request
 	// seenMembers holds every member of every set that was defined.
 	seenMembers map[bgp.Prefix]bool
+	// definedSets, unless nil, keeps every set that was defined. It stands in for a router's request for a set that it has dropped.
+	definedSets map[[32]byte][]bgp.Prefix
 }
 
 func (h *harness) connectPacked(asn uint32) *packedPeer {
@@ -194,6 +196,9 @@ func (p *packedPeer) findSet(set *packed.Set) []bgp.Prefix {
 		for _, member := range members {
 			p.seenMembers[member] = true
 		}
+		if p.definedSets != nil {
+			p.definedSets[packedRoutes{set: members}.getHash()] = members
+		}
 		return members
 	}
 	checked := map[*bgp.Prefix]bool{}
@@ -203,7 +208,7 @@ func (p *packedPeer) findSet(set *packed.Set) []bgp.Prefix {
 		}
 		checked[&routes.set[0]] = true
 	}
-	return nil
+	return p.definedSets[set.Hash]
 }
 
 func (p *packedPeer) applyResign(resign *packedRoutes) {

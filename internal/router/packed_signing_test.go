@@ -210,6 +210,10 @@ func TestRandomPackedUpdatesKeepOrderPerPrefix(t *testing.T) {
 	ownKeys := []*testKey{newTestKey(t, routerASN), newTestKey(t, routerASN), newTestKey(t, routerASN)}
 	allKeys := slices.Concat(originKeys, upstreamKeys, ownKeys, []*testKey{h.key})
 	upstream, downstream := h.startPackedFabric(slices.Concat(originKeys[1:], upstreamKeys[1:], ownKeys)...)
+	// An urgent batch can replace the peer's last route on a set, and overtake a bulk batch that refers to that set.
+	downstream.mutex.Lock()
+	downstream.definedSets = map[[32]byte][]bgp.Prefix{}
+	downstream.mutex.Unlock()
 	var sent [prefixCount]sentRoute
 	for step := range 1500 {
 		// Sets of two sizes overlap, so a prefix moves between sets.
