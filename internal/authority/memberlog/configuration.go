@@ -52,7 +52,6 @@ func (v Version) SelectCommonItems(other Version) Version { return v.RemoveItems
 func (v Version) RemoveItemsInForce(state State) Version {
 	return v.RemoveItems(Version{
 		Routers: state.Routers.selectConfigured(v), ROAs: state.ROAs, ASPAs: state.ASPAs, Freeze: state.IsFrozen(),
-		Removals: slices.DeleteFunc(slices.Clone(v.Removals), func(removal Removal) bool { return state.Routers.HasRouter(removal.Name) }),
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/authority/logclient"
 	"pathseal.example/pathseal/internal/authority/memberlog"
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ledger"
@@ -18,17 +19,25 @@ import (
 // applyStart queues what the file has gained. A modification time says only that some byte was written, so each addition counts
 // as decided at the earliest possible time, and a removal at that of its table.
 func (h *hostLog) applyStart(loaded *ca.LoadedConfig) error {
-	lowerBound := h.applied.UnchangedAt
+	h.sourceFiles = h.statSourceFiles(loaded)
+	lowerBound, addedAt := h.applied.UnchangedAt, h.applied.UnchangedAt
 	if lowerBound.Time.IsZero() { // v0.4.0 has written the applied version, at its last start or reload.
 		lowerBound = h.GetTimestamp()
 		if info, err := os.Stat(filepath.Join(h.node.Settings.DataDirectory.String(), ca.AppliedVersionFileName)); err == nil {
 			lowerBound.Time = info.ModTime()
 		}
+		// Its later checkpoints count as decisions on every item, so only the files' own time can date an addition.
+		addedAt = lowerBound
+		for _, info := range h.sourceFiles {
+			if info != nil {
+				addedAt.Time = clock.SelectLater(addedAt.Time, info.ModTime())
+			}
+		}
 	}
 	events, next := h.author.PlanStart(h.predictState(), h.applied.Version, loaded.Version)
 	isRemoval := func(event authority.Event) bool { return event.Kind == ledger.KindDecommissioned }
 	if additions := slices.DeleteFunc(slices.Clone(events), isRemoval); len(additions) > 0 {
-		if err := h.EnqueueSince(lowerBound, additions...); err != nil {
+		if err := h.EnqueueSince(addedAt, additions...); err != nil {
 			return fmt.Errorf("queue the additions of the configuration: %w", err)
 		}
 	}
@@ -43,8 +52,9 @@ func (h *hostLog) applyStart(loaded *ca.LoadedConfig) error {
 			return fmt.Errorf("queue the removal of router %s: %w", event.Router, err)
 		}
 	}
-	h.sourceFiles = h.statSourceFiles(loaded)
-	h.saveAppliedVersion(next, next.RemoveItems(h.applied.RemoveItems(h.applied.Unconfirmed)))
+	unconfirmed := next.RemoveItems(h.applied.RemoveItems(h.applied.Unconfirmed))
+	unconfirmed.Removals = nil // Each has its own time, so a reload must not decide it again.
+	h.saveAppliedVersion(next, unconfirmed)
 	return nil
 }
 
