@@ -177,3 +177,4 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [replaced-checks](replaced-checks.md) | Checks and reproduction scripts that the bug fixes outdated | Five scripts had weaker replacements; three tests added |
 | [manual-contradictions](manual-contradictions.md) | The manual's 19 contradictions and their resolutions | Twelve ended with a weaker statement; one false and three incomplete ones corrected |
 | [suspicions](suspicions.md) | Suspected bugs, and what was tried for each | Most of those tried were real, and three are open; several not tried |
+| [cost-of-bug-fixes](cost-of-bug-fixes.md) | The fixes against v0.4.0 in `bench failures`, `storm` and `ingest` | Unsigned ingest 7% slower; one seed slower, unexplained |
