@@ -201,7 +201,7 @@ It had 1,500 routers and 375,000 prefixes on twelve hosts of 8 cores, and the fe
 Ageing took 197 s, and a signing router then had 86 MB of RSS against 62 MB after the first start.
 
 The second audit with BFD counted 3.3 million lost prefixes under `emergency`, although every emergency's drain was complete and no signing router's log has a rejected or pending route.
-Presumably the label is wrong: a fault's change from a signed to an unsigned route gets it if a new emergency key of a network on the path arrived within the settle time.
+Presumably the label is wrong: a fault's change from a signed to an unsigned route gets it if a new emergency key of a network on the path arrived within the settle time. [Two such rules are fixed](bugs/audit-exempts-emergency-losses.md#the-label-of-33-million-lost-prefixes).
 
 ## The third table
 

@@ -14,13 +14,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/lab/audit/checker"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/progress"
 )
 
-const stateRetryInterval = time.Second
+const (
+	stateRetryInterval = time.Second
+	// An audit reads the tables until it has read maxTableRowCount rows, but may read them minTableReadLimit times.
+	maxTableRowCount  = 2_000_000_000
+	minTableReadLimit = 3
+)
 
 // Options configures Run.
 type Options struct {
@@ -68,12 +74,13 @@ func Run(ctx context.Context, m *inventory.Inventory, options Options) (*Report,
 	}
 	step.Add(1)
 	evaluatedAt := time.Now()
-	findings, tableCount, err := a.evaluateCurrentState(ctx, trace)
+	rowCount := int64(len(a.local.routers)) * int64(m.PrefixCount)
+	findings, tableCount, err := a.evaluateCurrentState(ctx, trace, max(minTableReadLimit, int(maxTableRowCount/max(rowCount, 1))))
 	if err != nil {
 		return nil, err
 	}
 	step.Done()
-	parts = append(parts, findings, checker.EvaluateCAs(trace.history, trace.getCutoffTime()))
+	parts = append(parts, findings, checker.EvaluateCAs(trace.history, trace.Activities, trace.getCutoffTime()))
 	report := newReport(mergeFindings(parts), trace.history, m.SampleOneIn)
 	report.SkippedTableCount = len(m.ListNodes(identity.RoleRouter)) - tableCount
 	report.LongestBacklogSeconds = trace.Activities.FindLongestBacklog().Seconds()
@@ -160,36 +167,39 @@ type labState struct {
 	replicas []*checker.ReplicaContent
 }
 
-// evaluateCurrentState evaluates the tables and the replicas. It reads them again while
-// a difference can be due to changes in progress, for at most twice the recovery time.
-func (a *auditor) evaluateCurrentState(ctx context.Context, trace *causeTrace) (findings *checker.Findings, tableCount int, err error) {
-	for deadline := time.Now().Add(2 * trace.history.GetRecoveryTime()); ; {
+// evaluateCurrentState evaluates the tables and the replicas, and also returns the number of tables. It reads them again while a
+// difference can be due to changes in progress: for at most twice the recovery time, and readLimit times in all.
+// The last of those reads follows the recovery time.
+func (a *auditor) evaluateCurrentState(ctx context.Context, trace *causeTrace, readLimit int) (*checker.Findings, int, error) {
+	recoveredAt := trace.getCutoffTime().Add(trace.history.GetRecoveryTime())
+	deadline := time.Now().Add(2 * trace.history.GetRecoveryTime())
+	for readCount := 1; ; readCount++ {
 		state, err := a.readState(ctx, trace)
 		if err != nil {
 			return nil, 0, err
 		}
-		findings = state.evaluateAgainst(trace)
-		if isClean(findings) {
+		findings := state.evaluateAgainst(trace)
+		hasNewKeys := false
+		// Only a later history knows the churn and the keys that came during the reads. It costs a scan of all logs,
+		// which a first read with only transient differences does not need.
+		if hasViolations(findings) || countTransient(findings) > 0 && readCount > 1 {
+			if readCount == readLimit-1 && countTransient(findings) > 0 && !clock.Sleep(ctx, time.Until(recoveredAt)) {
+				return nil, 0, ctx.Err()
+			}
+			previousKeyCount := trace.history.CountKeys()
+			if trace, err = a.traceCauses(ctx); err != nil {
+				return nil, 0, err
+			}
+			trace.changes.closeFile()
+			findings = state.evaluateAgainst(trace)
+			hasNewKeys = findings.Counts[checker.P1].Violations > 0 && trace.history.CountKeys() > previousKeyCount
+		}
+		if countTransient(findings) == 0 && !hasNewKeys || readCount == readLimit || time.Now().After(deadline) {
 			return findings, len(state.tables), nil
 		}
-		// Only a later history knows the churn and the keys that came during the reads.
-		previousKeyCount := trace.history.CountKeys()
-		trace, err = a.traceCauses(ctx)
-		if err != nil {
-			return nil, 0, err
-		}
-		trace.changes.closeFile()
-		findings = state.evaluateAgainst(trace)
-		hasNewKeys := findings.Counts[checker.P1].Violations > 0 && trace.history.CountKeys() > previousKeyCount
-		differenceCount := findings.Exemptions[checker.ReasonConverging].Count
-		if differenceCount == 0 && !hasNewKeys || time.Now().After(deadline) {
-			return findings, len(state.tables), nil
-		}
-		a.options.Progress.Printf("%d differences may be transient: reading the tables again", differenceCount)
-		select {
-		case <-ctx.Done():
+		a.options.Progress.Printf("%d differences may be transient: reading the tables again", countTransient(findings))
+		if !clock.Sleep(ctx, stateRetryInterval) {
 			return nil, 0, ctx.Err()
-		case <-time.After(stateRetryInterval):
 		}
 	}
 }
@@ -220,9 +230,12 @@ func (s *labState) evaluateAgainst(trace *causeTrace) *checker.Findings {
 	return findings
 }
 
-func isClean(findings *checker.Findings) bool {
-	return findings.Exemptions[checker.ReasonConverging].Count == 0 &&
-		!slices.ContainsFunc(findings.Counts[:], func(counts checker.CheckCounts) bool { return counts.Violations > 0 })
+func countTransient(findings *checker.Findings) int {
+	return findings.Exemptions[checker.ReasonConverging].Count
+}
+
+func hasViolations(findings *checker.Findings) bool {
+	return slices.ContainsFunc(findings.Counts[:], func(counts checker.CheckCounts) bool { return counts.Violations > 0 })
 }
 
 func mergeFindings(parts []*checker.Findings) *checker.Findings {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -159,10 +160,21 @@ func (h *localHost) collectEvidence(ctx context.Context) (*checker.Evidence, err
 	return evidence, errors.Join(errs[:]...)
 }
 
-// readLogs passes each router's log to its consumer, and returns the consumers' results in the order of h.routers.
+// sortByLogSize returns the routers with the longest log first, because one core reads each log.
+func (h *localHost) sortByLogSize() []*inventory.Node {
+	sizes := map[*inventory.Node]int64{}
+	for _, router := range h.routers {
+		if info, err := os.Stat(h.inventory.ResolvePath(router.TransitionLog)); err == nil { // Otherwise the read fails.
+			sizes[router] = info.Size()
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(h.routers), func(a, b *inventory.Node) int { return cmp.Compare(sizes[b], sizes[a]) })
+}
+
+// readLogs passes each router's log to its consumer, and returns the consumers' results.
 func readLogs[Result any](ctx context.Context, h *localHost, cutoff time.Time,
 	newConsumer func(*inventory.Node) (func(*transition.Record), func(time.Time) Result)) ([]Result, error) {
-	return mapConcurrently(ctx, h.routers, runtime.GOMAXPROCS(0), func(_ context.Context, router *inventory.Node) (Result, error) {
+	return mapConcurrently(ctx, h.sortByLogSize(), runtime.GOMAXPROCS(0), func(_ context.Context, router *inventory.Node) (Result, error) {
 		addRecord, finishLog := newConsumer(router)
 		err := ReadTransitionLog(h.inventory.ResolvePath(router.TransitionLog), cutoff, addRecord)
 		return finishLog(cutoff), err

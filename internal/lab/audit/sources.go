@@ -31,7 +31,7 @@ const (
 func readRecords(source io.Reader, until time.Time, consume func(*transition.Record)) error {
 	for reader := transition.NewReader(bufio.NewReaderSize(source, readBufferSize)); ; {
 		record, err := reader.Next()
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		if err != nil && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) {
 			return nil
 		}
 		if err != nil || !until.IsZero() && record.Time.After(until) {

@@ -210,11 +210,13 @@ func (r *Reader) decodeRoute(kind Kind, fields *routeFields) {
 	if !isRepeated {
 		fields.peerID, fields.pathSlot = uint64(r.readInteger(len(r.peers))), uint64(r.readInteger(pathSlotCount))
 	}
-	*route = Route{
-		Prefix: prefix, Peer: r.peers[fields.peerID], Hops: r.paths[fields.pathSlot], Signatures: route.Signatures[:0],
-		State: model.RouteState(states & 7), PreviousState: model.RouteState(states >> 3 & 7), Cause: Cause(flags >> 4),
-		SignaturesOnly: flags&flagSignaturesOnly != 0, Retained: flags&flagRetained != 0,
-		WasUsable: flags&flagWasUsable != 0, Usable: flags&flagUsable != 0,
+	// An assignment of the whole struct would cost more than the decoding.
+	route.Prefix, route.Peer, route.Hops, route.Signatures = prefix, r.peers[fields.peerID], r.paths[fields.pathSlot], route.Signatures[:0]
+	route.State, route.PreviousState, route.Cause = model.RouteState(states&7), model.RouteState(states>>3&7), Cause(flags>>4)
+	route.SignaturesOnly, route.Retained = flags&flagSignaturesOnly != 0, flags&flagRetained != 0
+	route.WasUsable, route.Usable = flags&flagWasUsable != 0, flags&flagUsable != 0
+	if route.Set != nil {
+		route.Set, route.Members, route.Proofs = nil, nil, nil
 	}
 	if r.nextRetiredFlags&flagRetired != 0 {
 		route.State = model.RouteRetired

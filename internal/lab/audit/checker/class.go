@@ -51,14 +51,9 @@ func (c *prefixClasses) addClass() int32 {
 	return c.classCount - 1
 }
 
-// findPrefixIndex first tries previousIndex and its successor, because logs mostly follow the order of the prefix files.
+// findPrefixIndex is fastest for an index at or shortly after previousIndex.
 func (c *prefixClasses) findPrefixIndex(prefix netip.Prefix, previousIndex int32) int32 {
-	for index := previousIndex; index <= previousIndex+1 && int(index) < len(c.origins.entries); index++ {
-		if c.origins.entries[index].prefix == prefix {
-			return index
-		}
-	}
-	if index, exists := c.origins.indexes.findIndex(prefix); exists {
+	if index, exists := c.origins.indexes.findIndexFrom(prefix, previousIndex); exists {
 		return index
 	}
 	if index, exists := c.otherIndexes[prefix]; exists {

@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -27,8 +26,6 @@ type logChecker struct {
 	pathChecker
 	// recordsAll is set by the first KindRecordAll, and isAudited while P2 applies.
 	recordsAll, isAudited bool
-	// prefixIndex is that of the latest route record.
-	prefixIndex int32
 
 	// requests delays the lab's requests to the router while that is stopped.
 	requests      delivery
@@ -51,7 +48,7 @@ type logChecker struct {
 func newLogChecker(history *History, router *inventory.Node, activities Activities, verifier *Verifier) logChecker {
 	c := logChecker{
 		pathChecker: newPathChecker(history, router, verifier), peerStates: map[string]*peerState{},
-		requests:   history.newDelivery(func(f *fault) bool { return f.stopsNode(router.ID) }),
+		requests:   history.newDelivery(func(f *fault) bool { return f.stopsNode(router.ID) }, router.ID),
 		keyAddedAt: map[model.KeyID]time.Time{}, unknownKeyReasons: map[uint32]Reason{}, injections: history.listInjections(router),
 		keyRemovedAt: map[model.KeyID]time.Time{},
 	}
@@ -178,11 +175,11 @@ func (c *logChecker) findCause(route *transition.Route) cause {
 		c.addViolation(P2, "UPDATE from %s was treated as malformed", route.Peer)
 		return cause{}
 	case isRetirement(route) || route.SignaturesOnly && route.State == model.RouteRetired && route.WasUsable:
-		return cause{reason: peer.noteImpairment(c.evaluateRetirement(route)), changesSigning: true}
+		return cause{reason: c.noteImpairment(peer, c.evaluateRetirement(route)), changesSigning: true}
 	case route.State == model.RoutePending && route.Usable:
 		return cause{reason: ReasonPredecessor}
 	case route.State == model.RouteInvalid || route.State == model.RoutePending && route.WasUsable:
-		return cause{reason: peer.noteImpairment(c.evaluateRejection(route, peer))}
+		return cause{reason: c.noteImpairment(peer, c.evaluateRejection(route, peer))}
 	case !route.WasUsable && !route.Usable:
 		return cause{}
 	}
@@ -211,20 +208,37 @@ func (c *logChecker) findUpdateCause(route *transition.Route, peer *peerState) c
 		(!isVerified(route.State) || !isVerified(route.PreviousState))
 	switch {
 	case input.changesSigning && route.State == model.RouteUnsigned:
-		input.reason = selectReason(input.reason, peer.noteImpairment(c.explainDowngrade(route)))
+		input.reason = selectReason(input.reason, c.noteImpairment(peer, c.explainDowngrade(route)))
 	case input.changesSigning || route.Usable && lacksKey(route.PreviousState):
 		// The earlier rejection or downgrade has been evaluated.
-		input.reason = selectReason(input.reason, cmp.Or(peer.impairmentReason, ReasonRestored))
+		input.reason = selectReason(input.reason, c.explainRestoration(peer, route))
 	}
 	return input
 }
 
 // noteImpairment returns reason. An injected UPDATE impairs only its own prefix, so it is not remembered.
-func (p *peerState) noteImpairment(reason Reason) Reason {
+func (c *logChecker) noteImpairment(peer *peerState, reason Reason) Reason {
 	if reason != ReasonNone && reason != ReasonForgery {
-		p.impairmentReason = reason
+		if peer.impairedBits == nil {
+			peer.impairedBits = make([]uint64, len(c.classes)/64+1)
+		}
+		peer.impairmentReason = reason
+		peer.impairedBits[c.prefixIndex/64] |= 1 << (c.prefixIndex % 64)
 	}
 	return reason
+}
+
+// explainRestoration returns the reason for the end of a rejection or downgrade. That of the impairment can exempt a loss
+// downstream, so it applies only to an impaired prefix, and only until that is valid again.
+func (c *logChecker) explainRestoration(peer *peerState, route *transition.Route) Reason {
+	word, bit := c.prefixIndex/64, uint64(1)<<(c.prefixIndex%64)
+	if peer.impairedBits == nil || peer.impairedBits[word]&bit == 0 {
+		return ReasonRestored
+	}
+	if route.State == model.RouteValid {
+		peer.impairedBits[word] &^= bit
+	}
+	return peer.impairmentReason
 }
 
 func (c *logChecker) explainOrigination() Reason {

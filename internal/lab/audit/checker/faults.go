@@ -158,8 +158,8 @@ func (h *History) hadBGPFault(router *inventory.Node, start, end time.Time) bool
 
 // listPowerLosses returns the periods of the crashes that can erase the end of router's transition log.
 func (h *History) listPowerLosses(router *inventory.Node) (periods Intervals) {
-	for _, f := range h.faults {
-		if f.External && f.Type == faultCrash && f.includes[router.ID] {
+	for _, f := range h.faultsByNode[router.ID] {
+		if f.External && f.Type == faultCrash {
 			periods.addPeriod(f.Start, f.End)
 		}
 	}
@@ -220,11 +220,14 @@ type delivery struct {
 	outages Intervals
 }
 
-func (h *History) newDelivery(cutsConnection func(*fault) bool) delivery {
+// newDelivery searches only the faults that include one of the connection's nodes.
+func (h *History) newDelivery(cutsConnection func(*fault) bool, nodeIDs ...string) delivery {
 	d := delivery{maxDelay: h.settleTime}
-	for _, f := range h.faults {
-		if cutsConnection(f) {
-			d.outages.addPeriod(f.Start, f.End.Add(h.inventory.HoldTime.Duration()))
+	for _, id := range nodeIDs {
+		for _, f := range h.faultsByNode[id] {
+			if cutsConnection(f) {
+				d.outages.addPeriod(f.Start, f.End.Add(h.inventory.HoldTime.Duration()))
+			}
 		}
 	}
 	return d

@@ -295,12 +295,13 @@ func (l *testLab) traceCauses(history *History) Activities {
 
 func (l *testLab) evaluateLog() *Findings {
 	history := l.buildHistory()
-	routerChecker := NewRouterChecker(history, l.traceCauses(history), history.routers["r3"], NewVerifier(1))
+	activities := l.traceCauses(history)
+	routerChecker := NewRouterChecker(history, activities, history.routers["r3"], NewVerifier(1))
 	for _, record := range l.renewViews("r3") {
 		routerChecker.AddRecord(&record)
 	}
 	findings := routerChecker.FinishLog(makeTime(l.endAt))
-	findings.Merge(EvaluateCAs(history, makeTime(l.endAt)))
+	findings.Merge(EvaluateCAs(history, activities, makeTime(l.endAt)))
 	return findings
 }
 

@@ -47,6 +47,8 @@ type History struct {
 	rollovers          []*rollover
 	rolloversByRouter  map[string][]*rollover
 	scheduledRollovers Intervals
+	// externalASNs holds, by order ID, the networks of the routers that the order covers and that are not the lab's.
+	externalASNs map[string][]uint32
 
 	faults []*fault
 	// faultsByNode holds those that include each node ID.
@@ -54,6 +56,8 @@ type History struct {
 	forgeries    map[netip.Prefix][]*fault
 	// cutOffPeriods holds when faults kept each signing router from a repository quorum, with the time to recover.
 	cutOffPeriods map[*inventory.Node]Intervals
+	// signingOutages is the result of findSigningOutages.
+	signingOutages map[asnPair]Intervals
 	// caOutages and manifestLifetimes are keyed by ASN.
 	caOutages         map[uint32]Intervals
 	manifestLifetimes map[uint32]time.Duration
@@ -75,6 +79,7 @@ func NewHistory(fabric *Fabric, origins *Origins, evidence []*Evidence) *History
 		},
 		keys: map[model.KeyID]*key{}, keysByASN: map[uint32][]*key{}, rolloversByRouter: map[string][]*rollover{},
 		forgeries: map[netip.Prefix][]*fault{}, statuses: map[string][]inventory.StatusRecord{}, manifestLifetimes: map[uint32]time.Duration{},
+		externalASNs: map[string][]uint32{},
 	}
 	var events []api.KeyEvent
 	for _, host := range evidence {
@@ -98,6 +103,7 @@ func NewHistory(fabric *Fabric, origins *Origins, evidence []*Evidence) *History
 		slices.SortFunc(statuses, func(a, b inventory.StatusRecord) int { return a.End.Compare(b.End) })
 	}
 	h.cutOffPeriods, h.caOutages = h.findCutOffPeriods(), h.findCAOutages()
+	h.signingOutages = h.findSigningOutages()
 	h.indexKeyEvents(append(events, listRequestedRevocations(evidence, events)...))
 	return h
 }

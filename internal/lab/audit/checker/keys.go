@@ -57,6 +57,10 @@ type key struct {
 	revocationExemption Reason
 	// wasDrained means that every router confirmed, before an emergency revoked the key, that no route depended on it.
 	wasDrained bool
+	// drainStartedAt is when the emergency that revoked the key began. It is zero for a revocation that needs no drain.
+	drainStartedAt time.Time
+	// hasReachedDeadline means that this emergency could wait no longer for the routes under the key.
+	hasReachedDeadline bool
 	// order is the federation-wide emergency that may cover the key and has the earliest deadline, or nil.
 	order *ledger.Order
 }
@@ -97,6 +101,7 @@ func (h *History) indexKeyEvents(events []api.KeyEvent) {
 	}
 	for _, k := range h.keys {
 		k.retiringAt = cmp.Or(k.retiringAt, k.revocation.requestedAt)
+		h.indexEmergencyDrain(k)
 		if k.publication.isAcknowledged() {
 			h.published = append(h.published, k)
 		}

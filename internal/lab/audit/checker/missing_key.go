@@ -76,6 +76,8 @@ func (c *logChecker) describeMissingKey(id model.KeyID) string {
 		return "was in use at its revocation by a federation-wide emergency, although no router on the path had a fault"
 	case k.wasDrained && k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)):
 		return "was in use at its revocation by an emergency, although its drain was complete"
+	case k.revocationExemption == ReasonEmergency && k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)):
+		return "was in use at its revocation by an emergency before its deadline, although no router on the path had a fault"
 	case k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)):
 		return "was revoked by a scheduled rollover while it was in use"
 	}
@@ -87,20 +89,17 @@ func (c *logChecker) explainRevocation(k *key, hops []transition.Hop) Reason {
 	if k == nil || !k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)) {
 		return ReasonNone
 	}
-	if c.isRevokedByOrder(k) {
-		return c.explainOrderedRevocation(k, hops)
+	if k.revocationExemption == ReasonEmergency {
+		return c.explainEmergencyRevocation(k, hops)
 	}
-	revokedAt := k.revocation.requestedAt
 	// A gate may skip a silent router. Its routes are replaced anyway, unless its sessions were cut too.
 	wasSkipped := func(router *inventory.Node) bool {
 		return c.wasSilentDuringDrain(router, k) && c.hadBGPFault(router, k.retiringAt, c.now)
 	}
-	// After a complete drain, only a fault can bring back a route under the key.
-	isUnused := k.wasDrained && !c.hasFault(k.retiringAt.Add(-c.settleTime), c.now, func(*fault) bool { return true })
 	switch {
-	case k.revocationExemption != ReasonNone && !isUnused:
+	case k.revocationExemption != ReasonNone:
 		return k.revocationExemption
-	case c.wasInjectedSince(revokedAt):
+	case c.wasInjectedSince(k.revocation.requestedAt):
 		return ReasonForgery // A replayed or restored UPDATE brought back the drained key.
 	case c.hasSignerOnPath(hops, wasSkipped):
 		return ReasonFault

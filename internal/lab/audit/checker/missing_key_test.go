@@ -3,6 +3,9 @@ package checker
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -34,4 +37,14 @@ func TestLateKeyExemptsADowngradeOnlyIfTheRouterCanHaveRequestedIt(t *testing.T)
 		{"unsigned fallback", "emergency", downgradeBeforeEmergencyKey(transition.Event{KeepsRetired: true})},
 		{"release 0.3.0", "emergency", downgradeBeforeEmergencyKey(transition.Event{BGPsec: true})},
 	})
+}
+
+func TestDowngradeByAFaultKeepsItsReasonBesideANewEmergencyKey(t *testing.T) {
+	l := newTestLab()
+	downgradeBeforeEmergencyKey(transition.Event{BGPsec: true, KeepsRetired: true})(l)
+	l.addFault(111, 115, inventory.FaultRecord{Type: faultPause, Nodes: []string{"router:r1"}})
+	l.loseOriginSession(111)
+	findings := l.evaluateLog()
+	expectVerdict(t, findings, "router_fault")
+	assert.Zero(t, findings.Exemptions[ReasonEmergency].Count)
 }

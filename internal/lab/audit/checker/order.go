@@ -19,6 +19,11 @@ const signingStopCycles = 0.5
 // indexOrders follows the key events. The CA of a key that the repository revokes at the deadline may log nothing.
 func (h *History) indexOrders() {
 	slices.SortFunc(h.orders, func(a, b *ledger.Order) int { return a.Deadline.Compare(b.Deadline) })
+	for _, r := range h.rollovers {
+		if r.Order != "" && h.routers[r.Router] == nil {
+			h.externalASNs[r.Order] = append(h.externalASNs[r.Order], r.asn)
+		}
+	}
 	for _, order := range h.orders {
 		orderedAt := order.Request.At
 		endedAt := orderedAt
@@ -61,27 +66,9 @@ func (h *History) isRevokedByOrder(k *key) bool {
 		!slices.ContainsFunc(h.rolloversByRouter[k.router], isExpedited)
 }
 
-// explainOrderedRevocation is explainRevocation for a key that isRevokedByOrder. Routes may depend on it only if its
-// router could not be told, or if a fault has kept a router on their path from replacing them.
-func (c *logChecker) explainOrderedRevocation(k *key, hops []transition.Hop) Reason {
-	since := k.order.Request.At.Add(-c.settleTime)
-	wasImpaired := func(router *inventory.Node) bool {
-		return c.hadBGPFault(router, since, c.now) || c.cutOffPeriods[router].overlapsPeriod(since, c.now)
-	}
-	switch {
-	case c.routers[k.router] == nil && !k.revocation.requestedAt.Before(k.order.Deadline.Add(-c.clockSkew)):
-		return ReasonEmergency // An external router.
-	case c.wasInjectedSince(k.revocation.requestedAt):
-		return ReasonForgery
-	case c.hasSignerOnPath(hops, wasImpaired):
-		return ReasonEmergency
-	}
-	return ReasonNone
-}
-
 // isSigningStopDue reports whether an order requires the router of k to have stopped signing with it by now.
 func (c *logChecker) isSigningStopDue(k *key) bool {
-	lead := time.Duration(signingStopCycles*float64(c.cycle)) + time.Second + c.clockSkew
+	lead := c.scaleCycle(signingStopCycles) + time.Second + c.clockSkew
 	return k.order != nil && !c.now.Before(k.order.Deadline.Add(-lead))
 }
 
@@ -101,17 +88,17 @@ func (c *RouterChecker) checkOverdueKeys(view *transition.Event) {
 }
 
 // findOrderedStart returns the time from which the deadlines of an emergency count for r, which is part of an order.
-// That is the order's request, unless an input of the lab or an external router can have held a gate, which then waits
-// until the order's deadline.
-func (h *History) findOrderedStart(r *rollover, end time.Time) time.Time {
+// That is the order's request, unless an input of the lab or an external router of its island can have held a gate,
+// which then waits until the order's deadline.
+func (h *History) findOrderedStart(r *rollover, activities Activities, end time.Time) time.Time {
 	index := slices.IndexFunc(h.orders, func(order *ledger.Order) bool { return order.ID == r.Order })
 	if index < 0 {
 		return r.StartedAt
 	}
 	order := h.orders[index]
 	end = cmp.Or(r.RevocationAcknowledgedAt, clock.SelectEarlier(end, r.endedAt))
-	if h.hasExternalRouter(r) || h.mayHaveHeldGates(order.Request.At, end) {
-		return clock.SelectLater(r.StartedAt, order.Deadline.Add(-time.Duration(emergencyRevocationCycles*float64(h.cycle))))
+	if h.hasExternalRouterInIsland(r, activities) || h.mayHaveHeldGates(order.Request.At, end) {
+		return clock.SelectLater(r.StartedAt, order.Deadline.Add(-h.scaleCycle(emergencyRevocationCycles)))
 	}
 	if slices.ContainsFunc(h.rolloversByRouter[r.Router], func(other *rollover) bool {
 		return other.Emergency && other.StartedAt.Before(r.StartedAt) && other.endedAt.After(order.Request.At)
@@ -121,9 +108,27 @@ func (h *History) findOrderedStart(r *rollover, end time.Time) time.Time {
 	return order.Request.At
 }
 
-// hasExternalRouter reports whether the order of r also concerns a router that is not one of the lab's, and so cannot report.
-func (h *History) hasExternalRouter(r *rollover) bool {
-	return slices.ContainsFunc(h.rollovers, func(other *rollover) bool { return other.Order == r.Order && h.routers[other.Router] == nil })
+// hasExternalRouterInIsland reports whether the order of r covers a router that is not one of the lab's, and so cannot report,
+// and which is that of r or has had a BGPsec session with its island.
+func (h *History) hasExternalRouterInIsland(r *rollover, activities Activities) bool {
+	signer := h.routers[r.Router]
+	if signer == nil {
+		return true
+	}
+	externalASNs := h.externalASNs[r.Order]
+	isVisited := map[*inventory.Node]bool{signer: true}
+	for queue := []*inventory.Node{signer}; len(queue) > 0 && len(externalASNs) > 0; queue = queue[1:] {
+		if slices.ContainsFunc(activities[queue[0].Name].ExternalSigners, func(asn uint32) bool { return slices.Contains(externalASNs, asn) }) {
+			return true
+		}
+		for _, peer := range h.peers[queue[0].Name] {
+			if peer.Signing && !isVisited[peer] {
+				isVisited[peer] = true
+				queue = append(queue, peer)
+			}
+		}
+	}
+	return false
 }
 
 // mayHaveHeldGates reports whether the lab's caches poll, or whether a fault, an injected UPDATE or a command to a router can have

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"testing"
 
 	"pathseal.example/pathseal/internal/lab/inventory"
@@ -73,12 +74,28 @@ func TestOrderedEmergencyHasTheOrdersDeadlineOnlyIfAnInputCanHoldItsGates(t *tes
 			l.addFault(start, start+10, inventory.FaultRecord{Type: faultPause, Nodes: []string{"router:r1"}})
 		}
 	}
+	// The order covers a router of network asn, and r3 has a BGPsec session with a router of AS7. The late rollover is that of r2.
+	addExternalRouter := func(asn uint32, isOtherIsland bool) func(*testLab) {
+		return func(l *testLab) {
+			l.addEvent(1, transition.KindSession, transition.Event{Peer: "external", ASN: 7, Established: true, BGPsec: true})
+			l.evidence.KeyEvents = append(l.evidence.KeyEvents, api.KeyEvent{
+				Time: makeTime(400), Type: api.EventRolloverFinished, KeyID: model.KeyID{ASN: asn},
+				Rollover: &api.Rollover{ID: "b", Router: "external", Emergency: true, Order: "o", StartedAt: makeTime(50)},
+			})
+			if isOtherIsland {
+				l.inventory.Links = slices.Delete(l.inventory.Links, 1, 2)
+			}
+		}
+	}
 	runLogCases(t, []logCase{
 		{"0.6 cycle after the order", "", finishAt(110, addNothing)},
 		{"later without an input", "P4: had not revoked", finishAt(113, addNothing)},
 		{"later before a fault", "P4: had not revoked", finishAt(113, pauseRouter(120))},
 		{"at the deadline after a fault", "", finishAt(400, pauseRouter(60))},
 		{"at the deadline without push", "", finishAt(400, func(l *testLab) { l.inventory.Push = false })},
+		{"at the deadline beside an external router", "", finishAt(400, addExternalRouter(7, false))},
+		{"external router in another island", "P4: had not revoked", finishAt(400, addExternalRouter(7, true))},
+		{"external peer that the order does not cover", "P4: had not revoked", finishAt(400, addExternalRouter(8, false))},
 		{"past the deadline after a fault", "P4: had not revoked", finishAt(403, pauseRouter(60))},
 	})
 }

@@ -20,6 +20,8 @@ type pathChecker struct {
 	// now and prefix are those of the current record.
 	now    time.Time
 	prefix netip.Prefix
+	// prefixIndex is that of the latest route record.
+	prefixIndex int32
 
 	view       transition.Event
 	viewKeys   map[model.KeyID][]byte

@@ -11,15 +11,17 @@ func TestSimilarPrefixesKeepTheirOwnIndexes(t *testing.T) {
 		"2001:db8::/64", "2001:db8:0:40::/64", "2001:db8::1/128", "2001:db8::/128",
 	}
 	indexes := newPrefixIndexes(0)
-	for index, text := range prefixes {
-		if other, exists := indexes.findIndex(netip.MustParsePrefix(text)); exists {
+	for _, text := range prefixes {
+		if other, exists := indexes.findIndexFrom(netip.MustParsePrefix(text), 0); exists {
 			t.Errorf("%s has the index of %s", text, prefixes[other])
 		}
-		indexes.setIndex(netip.MustParsePrefix(text), int32(index))
+		indexes.appendPrefix(netip.MustParsePrefix(text))
 	}
 	for expected, text := range prefixes {
-		if index, exists := indexes.findIndex(netip.MustParsePrefix(text)); !exists || int(index) != expected {
-			t.Errorf("%s: expected index %d, got %d", text, expected, index)
+		for start := range int32(len(prefixes)) + 2 {
+			if index, exists := indexes.findIndexFrom(netip.MustParsePrefix(text), start); !exists || int(index) != expected {
+				t.Errorf("%s from index %d: expected index %d, got %d", text, start, expected, index)
+			}
 		}
 	}
 }

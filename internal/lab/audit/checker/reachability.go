@@ -48,7 +48,7 @@ func NewOrigins(fabric *Fabric, prefixesByASN map[uint32][]netip.Prefix) *Origin
 				entry.comparedIndex = int32(len(o.compared))
 				o.compared = append(o.compared, prefix)
 			}
-			o.indexes.setIndex(prefix, int32(len(o.entries)))
+			o.indexes.appendPrefix(prefix)
 			o.entries = append(o.entries, entry)
 		}
 	}

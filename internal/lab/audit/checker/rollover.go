@@ -58,7 +58,7 @@ func (h *History) ListRollovers() []api.Rollover {
 
 // EvaluateCAs checks what the CAs did and showed up to the time end: a finished rollover revoked its
 // keys, an emergency met its deadlines, and a key was listed as revoked only once that was acknowledged.
-func EvaluateCAs(history *History, end time.Time) *Findings {
+func EvaluateCAs(history *History, activities Activities, end time.Time) *Findings {
 	findings := &Findings{}
 	for _, r := range history.rollovers {
 		if r.endedAt.Before(history.since) {
@@ -80,7 +80,7 @@ func EvaluateCAs(history *History, end time.Time) *Findings {
 			history.checkRevokedKeys(findings, r, request.AllKeys || request.Quarantine)
 		}
 		if r.Order != "" {
-			startedAt = history.findOrderedStart(r, end)
+			startedAt = history.findOrderedStart(r, activities, end)
 		}
 		if request.Emergency {
 			history.checkEmergencyDeadlines(findings, r, Interval{startedAt, end})
@@ -122,7 +122,7 @@ func (h *History) checkEmergencyDeadlines(findings *Findings, r *rollover, perio
 		cycleCount float64
 	}{{"revoked", revokedAt, emergencyRevocationCycles}, {"finished", period.End, emergencyTotalCycles}} {
 		findings.Counts[P4].Checked++
-		limit := time.Duration(step.cycleCount * float64(h.cycle))
+		limit := h.scaleCycle(step.cycleCount)
 		allowed := limit + 2*h.processingTime
 		start := h.findCARecovery(r.asn, period.Start, step.end, allowed)
 		// At a short cycle the minimum wait for a publication can delay the switch by more than 0.2 cycle. The drain then keeps its 0.5.

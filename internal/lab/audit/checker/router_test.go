@@ -90,14 +90,6 @@ func TestFailedTransitionLogFailsTheAudit(t *testing.T) {
 	expectVerdict(t, tableChecker.findings, "P2: log is incomplete: no space left")
 }
 
-// revokeAfterDrain is revokeUsedKey by an emergency whose drain ended with drainResult.
-func (l *testLab) revokeAfterDrain(drainResult string) *api.Rollover {
-	l.revokeUsedKey(110).Emergency = true
-	rollover := l.finishRollover(120)
-	rollover.Emergency, rollover.DrainResult, rollover.SigningSwitchedAt = true, drainResult, makeTime(102)
-	return rollover
-}
-
 func TestP2(t *testing.T) {
 	runLogCases(t, []logCase{
 		{"clean rollover", "", func(l *testLab) {
@@ -118,13 +110,6 @@ func TestP2(t *testing.T) {
 		}},
 		{"no drain gate", "P2: while it was in use", func(l *testLab) { l.revokeUsedKey(110) }},
 		{"emergency", "emergency", func(l *testLab) { l.revokeUsedKey(110).Emergency = true }},
-		{"emergency with a complete drain", "P2: although its drain was complete", func(l *testLab) { l.revokeAfterDrain(api.DrainComplete) }},
-		{"emergency with a stalled drain", "emergency", func(l *testLab) { l.revokeAfterDrain(api.DrainStalled) }},
-		{"emergency without all reports", "emergency", func(l *testLab) { l.revokeAfterDrain(api.DrainComplete).NonReportingCount = 1 }},
-		{"emergency with a complete drain and a fault", "emergency", func(l *testLab) {
-			l.addPartition(105, 115, scopeView, "router:r2")
-			l.revokeAfterDrain(api.DrainComplete)
-		}},
 		{"emergency of another key", "P2: while it was in use", func(l *testLab) {
 			l.revokeKey(100, l.publishKey(100, 1)).Emergency = true
 			l.revokeUsedKey(102)

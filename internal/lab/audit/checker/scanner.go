@@ -29,6 +29,8 @@ type Activity struct {
 	Originations map[netip.Prefix]bool
 	// InvalidOrigins holds, by prefix, the origin ASNs whose routes RFC 6811 rejected.
 	InvalidOrigins map[netip.Prefix][]uint32
+	// ExternalSigners holds the ASNs of its BGPsec peers that are not routers of the lab.
+	ExternalSigners []uint32
 	// SignatureCount counts the signatures of the accepted routes in the log.
 	SignatureCount int
 }
@@ -104,6 +106,8 @@ func (s *Scanner) AddRecord(record *transition.Record) {
 		}
 		if peer := s.peerStates[record.Event.Peer]; peer != nil && peer.isOwnRestart {
 			addKeyedPeriod(s.activity.OwnRestarts, record.Event.Peer, s.now, s.now)
+		} else if peer == nil && record.Event.BGPsec && !slices.Contains(s.activity.ExternalSigners, record.Event.ASN) {
+			s.activity.ExternalSigners = append(s.activity.ExternalSigners, record.Event.ASN)
 		}
 	case transition.KindExternalUpdate:
 		s.addExternalUpdates(&record.Event)

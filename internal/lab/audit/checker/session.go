@@ -19,8 +19,10 @@ type peerState struct {
 	// and the announcements of the next table transfer, until transferDeadline.
 	resetReason      Reason
 	transferDeadline time.Time
-	// impairmentReason is why a route from the peer was last rejected or downgraded. It exempts the route's return.
+	// impairmentReason is why a route from the peer was last rejected or downgraded. It exempts the return of such a route.
+	// impairedBits has a bit for each of their prefix indexes, and is allocated for the first.
 	impairmentReason Reason
+	impairedBits     []uint64
 	// lastPendingAt is when the router last recorded a pending route from the peer.
 	lastPendingAt time.Time
 	// powerLosses holds the periods in which the peer's records can be missing because its host was about to lose power.

@@ -130,7 +130,8 @@ func (c *TableChecker) evaluateRow(route *transition.Route, isBest bool) {
 	if route.Set != nil {
 		c.lastPacked[route.Peer] = route.Prefix
 	}
-	index, isConfigured := c.expectation.indexes.findIndex(route.Prefix)
+	index, isConfigured := c.expectation.indexes.findIndexFrom(route.Prefix, c.prefixIndex)
+	c.prefixIndex = index
 	if !isConfigured {
 		if isBest {
 			c.reachedOthers[route.Prefix] = true

@@ -178,7 +178,7 @@ type inboundLink struct {
 
 func (h *History) newInboundLink(router, peer *inventory.Node, activities Activities) inboundLink {
 	return inboundLink{
-		delivery:        h.newDelivery(func(f *fault) bool { return f.cutsConnection(router.ID, peer.ID, scopeAll) }),
+		delivery:        h.newDelivery(func(f *fault) bool { return f.cutsConnection(router.ID, peer.ID, scopeAll) }, router.ID, peer.ID),
 		peerRouterIndex: h.routerIndexes[peer], class: -1,
 		changes: activities[peer.Name].Changes, signingChanges: activities[peer.Name].SigningChanges,
 		backlogs: activities[peer.Name].Backlogs[router.Name], externalUpdates: activities[peer.Name].ExternalUpdates[router.Name],
