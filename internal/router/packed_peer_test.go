@@ -108,8 +108,10 @@ type packedPeer struct {
 	requests     []packed.Request
 	// seenMembers holds every member of every set that was defined.
 	seenMembers map[bgp.Prefix]bool
-	// definedSets, unless nil, keeps every set that was defined. It stands in for a router's request for a set that it has dropped.
-	definedSets map[[32]byte][]bgp.Prefix
+	// requestedMembers, unless nil, makes the peer request a set that it has dropped, as a router does. It has an entry for each set
+	// that was defined, with the members that the peer has requested and not received since.
+	requestedMembers map[packed.SetHash]*packed.Bitmap
+	sentRequestCount int
 }
 
 func (h *harness) connectPacked(asn uint32) *packedPeer {
@@ -165,7 +167,19 @@ func (p *packedPeer) applyRoutes(body []byte, encoding bgp.Encoding) error {
 			attestations: slices.Clone(message.GetAttestations(item)),
 		}
 		p.counts.attestations += len(received.attestations)
-		if received.set == nil {
+		hash := message.Sets[item.Set].Hash
+		if received.set != nil {
+			hash = received.getHash()
+		}
+		// Only an announcement can miss its set. A re-sign can only follow such an announcement.
+		requested := p.requestedMembers[hash]
+		if requested != nil && (received.set == nil && !item.IsResign || item.IsResign && requested.Overlaps(&item.Members)) {
+			requested.Merge(&item.Members)
+			p.sentRequestCount++
+			if err := p.session.Write(packed.AppendRequests(nil, []packed.Request{{Set: hash, Members: item.Members}})); err != nil {
+				return err
+			}
+		} else if received.set == nil {
 			p.counts.mismatches++
 		} else if item.IsResign {
 			p.applyResign(received)
@@ -176,6 +190,9 @@ func (p *packedPeer) applyRoutes(body []byte, encoding bgp.Encoding) error {
 			}
 			received.transitive = slices.Clone(update.Attributes.Transitive)
 			p.counts.announcements++
+			if requested != nil {
+				requested.Subtract(&item.Members)
+			}
 			for position := range item.Members.Positions(packed.MaxSetSize) {
 				p.storeRoute(received.set[position], received)
 			}
@@ -196,8 +213,8 @@ func (p *packedPeer) findSet(set *packed.Set) []bgp.Prefix {
 		for _, member := range members {
 			p.seenMembers[member] = true
 		}
-		if p.definedSets != nil {
-			p.definedSets[packedRoutes{set: members}.getHash()] = members
+		if hash := (packedRoutes{set: members}).getHash(); p.requestedMembers != nil && p.requestedMembers[hash] == nil {
+			p.requestedMembers[hash] = &packed.Bitmap{}
 		}
 		return members
 	}
@@ -208,7 +225,7 @@ func (p *packedPeer) findSet(set *packed.Set) []bgp.Prefix {
 		}
 		checked[&routes.set[0]] = true
 	}
-	return p.definedSets[set.Hash]
+	return nil
 }
 
 func (p *packedPeer) applyResign(resign *packedRoutes) {

@@ -212,7 +212,7 @@ func TestRandomPackedUpdatesKeepOrderPerPrefix(t *testing.T) {
 	upstream, downstream := h.startPackedFabric(slices.Concat(originKeys[1:], upstreamKeys[1:], ownKeys)...)
 	// An urgent batch can replace the peer's last route on a set, and overtake a bulk batch that refers to that set.
 	downstream.mutex.Lock()
-	downstream.definedSets = map[[32]byte][]bgp.Prefix{}
+	downstream.requestedMembers = map[packed.SetHash]*packed.Bitmap{}
 	downstream.mutex.Unlock()
 	var sent [prefixCount]sentRoute
 	for step := range 1500 {
@@ -269,6 +269,8 @@ func TestRandomPackedUpdatesKeepOrderPerPrefix(t *testing.T) {
 		})
 	}
 	downstream.verifyRoutes(allKeys)
+	const setCount = prefixCount/256 + prefixCount/64
+	require.LessOrEqual(t, readField(&downstream.testPeer, &downstream.sentRequestCount), setCount, "requests for dropped sets")
 }
 
 func TestRoutesThatBecomePackedWhileUnsignedCountAsUnconvertible(t *testing.T) {
