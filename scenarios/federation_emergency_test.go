@@ -84,6 +84,27 @@ func (r *externalRouter) switchByHand() {
 	r.runJSON(nil, "rollover", "confirm", "r4", key.SKI.String())
 }
 
+const ipv6PrefixCount = 7 // The observers have only IPv4.
+
+// addOrderObservers returns legacy customers of r1 and r5 once each has all prefixCount routes.
+func (s *starLab) addOrderObservers() (observers []*standardSpeaker, prefixCount int) {
+	observers = []*standardSpeaker{s.addStandardCustomer("r1", 64510), s.addStandardCustomer("r5", 64511)}
+	prefixCount = getRouteSummary(s.t, s.Inventory, "r5").Best.Sum() - ipv6PrefixCount
+	for _, observer := range observers {
+		testutil.WaitUntil(s.t, labTimeout, "the observer has every route", func() bool { return observer.countReceived() == prefixCount })
+	}
+	return observers, prefixCount
+}
+
+func checkNoWithdrawal(t *testing.T, observers []*standardSpeaker, prefixCount int) {
+	t.Helper()
+	for _, observer := range observers {
+		assert.Zero(t, observer.withdrawalCount.Load())
+		assert.Equal(t, prefixCount, observer.countReceived())
+		assert.EqualValues(t, 1, observer.sessionCount.Load())
+	}
+}
+
 // The CA of AS64501 and the router r2 of AS64500 are stopped, r4 of AS64502 is external, and the leader changes.
 // Every prefix keeps a path without r2, so the observers must see no withdrawal at all.
 // r2's only peer is r4, so nothing shows that it has stopped. Unless it is exempt, it holds its island until the deadline.
@@ -91,7 +112,6 @@ func TestFederationEmergencyWithdrawsNoRouteOnTheWire(t *testing.T) {
 	if labtest.RunOnBothClocks(t) {
 		return
 	}
-	const ipv6PrefixCount = 7 // The observers have only IPv4.
 	for _, name := range []string{"bgpsec", "packed", "held"} {
 		t.Run(name, func(t *testing.T) {
 			format, isHeld := name, name == "held"
@@ -102,11 +122,7 @@ func TestFederationEmergencyWithdrawsNoRouteOnTheWire(t *testing.T) {
 			r.waitForStandbys()
 			r.reloadCA(ca.RouterConfig{Name: "r4", External: true})
 			lab := &starLab{r.testLab}
-			observers := []*standardSpeaker{lab.addStandardCustomer("r1", 64510), lab.addStandardCustomer("r5", 64511)}
-			prefixCount := getRouteSummary(t, r.Inventory, "r5").Best.Sum() - ipv6PrefixCount
-			for _, observer := range observers {
-				testutil.WaitUntil(t, labTimeout, "the observer has every route", func() bool { return observer.countReceived() == prefixCount })
-			}
+			observers, prefixCount := lab.addOrderObservers()
 			var oldKeys []api.Key
 			testutil.WaitUntil(t, labTimeout, "the keys from before r4 became external are revoked", func() bool {
 				oldKeys = r.listUnrevokedKeys()
@@ -123,6 +139,11 @@ func TestFederationEmergencyWithdrawsNoRouteOnTheWire(t *testing.T) {
 			assert.Equal(t, order.ID, repeated.ID)
 			if !isHeld {
 				r.runJSON(nil, "rollover", "exempt", "r2", "--for", "1h")
+			} else {
+				testutil.WaitUntil(t, labTimeout, "the rollover of r1 names r2 as its holdout", func() bool {
+					current := getRolloverStatus(t, r.Inventory, "r1").Current
+					return current != nil && current.Order == order.ID && mapCauses(current.BlockingRouters)["r2"] == api.CauseSilent
+				})
 			}
 			r.switchByHand()
 			if !isHeld {
@@ -149,11 +170,7 @@ func TestFederationEmergencyWithdrawsNoRouteOnTheWire(t *testing.T) {
 				status, err := lab.fetchStatus("r3")
 				return err == nil && !status.SigningSKI.IsZero()
 			})
-			for _, observer := range observers {
-				assert.Zero(t, observer.withdrawalCount.Load())
-				assert.Equal(t, prefixCount, observer.countReceived())
-				assert.EqualValues(t, 1, observer.sessionCount.Load())
-			}
+			checkNoWithdrawal(t, observers, prefixCount)
 			restartRouter()
 			testutil.WaitUntil(t, labTimeout, "r2 signs again", func() bool {
 				status, err := lab.fetchStatus("r2")
@@ -166,6 +183,28 @@ func TestFederationEmergencyWithdrawsNoRouteOnTheWire(t *testing.T) {
 			}
 			labtest.RunJSON(t, &audit, "lab", "audit", r.Directory)
 			assert.Zero(t, audit.Excused["emergency"].LostPrefixCount)
+		})
+	}
+}
+
+// The peer of the stopped r2 is a Pathseal router here, so the order needs no exemption.
+func TestStoppedRouterAndCAHoldOnlyTheKeysOfThatCAInAnOrder(t *testing.T) {
+	if labtest.RunOnVirtualTime(t) {
+		return
+	}
+	for _, format := range []string{"bgpsec", "packed"} {
+		t.Run(format, func(t *testing.T) {
+			l := startMemberLab(t, 3*time.Second, "--signature-format", format)
+			l.waitForStandbys()
+			lab := &starLab{l.testLab}
+			observers, prefixCount := lab.addOrderObservers()
+			lab.crashNode("ca:64501")
+			lab.crashNode("router:r2")
+			order := l.startOrder("--deadline", "40s")
+			lab.restartLeader()
+			assert.Equal(t, api.KeyCounts{KeyCount: order.KeyCount, RemainingKeyCount: 2}, l.waitForOrder(64501).KeyCounts, "before the deadline")
+			assert.Equal(t, 2, l.waitForOrder().OverdueKeyCount)
+			checkNoWithdrawal(t, observers, prefixCount)
 		})
 	}
 }
