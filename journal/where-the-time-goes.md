@@ -273,3 +273,8 @@ The audit's table dumps ended 24 more, so it kept reading the tables again, and 
 The scheduled rollovers' slowest third also ended late, up to three minutes after the failures. The leader had changed 15 s into the job, and this build lacked 8d3e2804.
 
 Not run at full size, for lack of time and budget: standing failures with the default drain or with 8d3e2804, aged tables, and an emergency while all keys roll. All clusters took 708 core-hours.
+
+## The question for the fourth run
+
+Orders have [new gates](order-gates.md) since the third table, and no profile of that run exists. A lab on one machine has a tenth of the keys, so it shows a hundredth of the work that grows with their square.
+**Which functions of the routers, caches, CAs and leader take the time of an order and of a minor key's emergency at full size?** The later runs ask which targets the changed system meets, with a passing audit.
