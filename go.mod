@@ -6,6 +6,7 @@ require (
 	filippo.io/age v1.4.0
 	filippo.io/keygen v1.0.0
 	github.com/anishathalye/porcupine v1.3.1
+	github.com/bits-and-blooms/bitset v1.30.0
 	github.com/cenkalti/backoff/v5 v5.0.3
 	github.com/chromedp/chromedp v0.24.0
 	github.com/gaissmai/bart v0.32.2

@@ -1,8 +1,8 @@
 // Package report owns the path of router reports and drain probes between caches, the repository
 // leader and CAs: the in-memory aggregator, its HTTP server, and the clients of both sides.
 //
-// The aggregator derives a snapshot from the reports: the islands that BGPsec sessions form, each with an index
-// of its routers. A gate reads the indexes of its signer's island, so its cost does not depend on the island's size.
+// The aggregator derives a snapshot from the reports: the islands that BGPsec sessions form, and bit sets of the routers
+// by their state and their answers. A gate intersects those sets.
 package report
 
 import (
@@ -57,8 +57,15 @@ type routerRecord struct {
 	routerState
 	id         routerID
 	reporterID uint64
-	isEnrolled bool
-	sequences  sequenceFilter
+	// slot is its position in each routerSet. indexed is its state in the reportIndex, and isChanged means that markChanged has queued it.
+	slot      uint
+	indexed   routerState
+	isChanged bool
+	// joinedVersion is the first version of the probes with all those of the island that it last joined.
+	// A watermark from an earlier version could cover probes that were not addressed to the router.
+	joinedVersion uint64
+	isEnrolled    bool
+	sequences     sequenceFilter
 	// digestedDetails has the packedReport.DetailsDigest detailsDigest. It arrived last, but need not belong to the latest report.
 	digestedDetails *api.RouterDetails
 	detailsDigest   uint64
@@ -104,7 +111,10 @@ type Aggregator struct {
 	purgePositions  map[uint32]model.Position
 	probeRegistry
 
-	snapshot *snapshot
+	snapshot       *snapshot
+	reports        reportIndex
+	changedRecords []*routerRecord
+	freeSlots      []uint
 	// snapshotCount counts the snapshots, and refreshCount also the changes of their reports.
 	snapshotCount, refreshCount uint64
 	// isTopologyOutdated means that an input of the snapshot's topology has changed, and areReportsOutdated that a report has.
@@ -121,6 +131,7 @@ func NewAggregator(cycle time.Duration) *Aggregator {
 		externalRouters: map[uint32][]ExternalRouter{},
 		caches:          map[uint32]map[string]*cacheRecord{},
 		probeRegistry:   newProbeRegistry(),
+		reports:         reportIndex{listedCounts: map[probeRoundID]int{}},
 	}
 }
 
@@ -143,6 +154,8 @@ func (a *Aggregator) SetRouterList(routerList []api.EnrolledRouter, now time.Tim
 	for id, record := range a.routers {
 		if !record.isEnrolled && now.Sub(record.lastReportAt) > a.cycle.FreshnessLimit() {
 			delete(a.routers, id)
+			record.routerState = routerState{}
+			a.markChanged(record)
 			a.routerCounts[id.asn]--
 			a.sortedRouters = nil
 		}
@@ -186,6 +199,11 @@ func (a *Aggregator) ensureRecord(id routerID, now time.Time) *routerRecord {
 	record := a.routers[id]
 	if record == nil {
 		record = &routerRecord{id: id, reporterID: id.computeReporterID(), routerState: routerState{lastReportAt: now}}
+		if last := len(a.freeSlots) - 1; last >= 0 {
+			record.slot, a.freeSlots = a.freeSlots[last], a.freeSlots[:last]
+		} else {
+			record.slot = a.reports.addSlot()
+		}
 		a.routers[id] = record
 		a.routerCounts[id.asn]++
 		a.sortedRouters = nil
@@ -235,6 +253,10 @@ func (a *Aggregator) addSummarizedReport(report api.RouterReport, summary answer
 	report.Answers = normalizeAnswers(report.Answers)
 	slices.Sort(report.DegradedASNs)
 	summary.limitNumbers(a.probeVersion)
+	if summary.listVersion < record.joinedVersion {
+		summary.through = 0
+	}
+	a.markChanged(record)
 	record.hasReported, record.lastReportAt = true, receivedAt
 	record.report, record.summary = report, summary
 	record.degradedSet = internASNs(report.DegradedASNs)

@@ -26,43 +26,21 @@ func getAnswerID(answer *api.ProbeAnswer) probeRoundID {
 }
 
 func compareAnswers(x, y api.ProbeAnswer) int {
-	return compareProbeRoundIDs(getAnswerID(&x), getAnswerID(&y))
-}
-
-// compareProbeRoundIDs orders by network first, as RTR does, so a router's answers arrive nearly sorted.
-func compareProbeRoundIDs(x, y probeRoundID) int {
-	if x.asn != y.asn {
-		return cmp.Compare(x.asn, y.asn)
+	if x.Key.ASN != y.Key.ASN {
+		return cmp.Compare(x.Key.ASN, y.Key.ASN)
 	}
-	return cmp.Compare(x.round, y.round)
+	return cmp.Compare(x.ProbeRound, y.ProbeRound)
 }
 
 // normalizeAnswers sorts answers in place by probeRoundID, and keeps one for each.
 func normalizeAnswers(answers []api.ProbeAnswer) []api.ProbeAnswer {
-	// An insertion sort is linear while only the few answers of one network are out of order.
-	moveCount, hasDuplicates := 0, false
-	for index := 1; index < len(answers) && moveCount <= 4*len(answers); index++ {
-		for position := index; position > 0; position-- {
-			order := compareProbeRoundIDs(getAnswerID(&answers[position-1]), getAnswerID(&answers[position]))
-			if order <= 0 {
-				hasDuplicates = hasDuplicates || order == 0
-				break
-			}
-			answers[position-1], answers[position] = answers[position], answers[position-1]
-			moveCount++
-		}
-	}
-	if moveCount > 4*len(answers) {
-		slices.SortFunc(answers, compareAnswers)
-	} else if !hasDuplicates {
-		return answers
-	}
+	slices.SortFunc(answers, compareAnswers)
 	return slices.CompactFunc(answers, func(x, y api.ProbeAnswer) bool { return compareAnswers(x, y) == 0 })
 }
 
 // findAnswer searches a result of normalizeAnswers. Without a match, the result has unansweredRouteCount.
 func findAnswer(answers []api.ProbeAnswer, probe api.Probe) (answer api.ProbeAnswer, isFound bool) {
-	answer = api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, RouteCount: unansweredRouteCount}
+	answer = newUnanswered(probe)
 	index, isFound := slices.BinarySearchFunc(answers, answer, compareAnswers)
 	if isFound {
 		answer = answers[index]
@@ -85,70 +63,74 @@ func hasPassed(probe api.Probe, answer api.ProbeAnswer) bool {
 	return answer.RouteCount == 0 && (answer.Quiescent || probe.PreviousProbeRound == 0 && !probe.CountOnly)
 }
 
-// matchAnswers returns a function that is findAnswer for the probe with an index, and takes linear time for all.
-func (l *islandList) matchAnswers(answers []api.ProbeAnswer) func(index int) (api.ProbeAnswer, bool) {
-	matches, position := make([]int32, len(l.probes)), 0 // Each is 0, or one more than a position in answers.
-	for _, index := range l.byProbeRoundID {
-		id := getProbeID(l.probes[index].Probe)
-		for position < len(answers) && compareProbeRoundIDs(getAnswerID(&answers[position]), id) < 0 {
-			position++
-		}
-		if position < len(answers) && getAnswerID(&answers[position]) == id {
-			matches[index] = int32(position + 1)
-		}
-	}
-	return func(index int) (api.ProbeAnswer, bool) {
-		if matches[index] == 0 {
-			return findAnswer(nil, l.probes[index].Probe)
-		}
-		return answers[matches[index]-1], true
-	}
+// compareByKey is the order in which RTR delivers a router's answers.
+func compareByKey(x, y api.ProbeAnswer) int {
+	return cmp.Or(x.Key.Compare(y.Key), cmp.Compare(x.ProbeRound, y.ProbeRound))
 }
 
-// summarizeAnswers replaces a router's normalized answers to the list's probes with a summary, and a list whose length does not depend
+func newUnanswered(probe api.Probe) api.ProbeAnswer {
+	return api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, RouteCount: unansweredRouteCount}
+}
+
+// matchAnswers takes a set in the order of compareByKey. It returns, for each probe, 0 or one more than the position of its answer.
+func (l *islandList) matchAnswers(answers []api.ProbeAnswer) []int32 {
+	matches, position := make([]int32, len(l.probes)), 0
+	for _, index := range l.byKey {
+		probe := &l.probes[index].Probe
+		for ; position < len(answers); position++ {
+			if answer := &answers[position]; answer.ProbeRound == probe.ProbeRound && answer.Key == probe.Key {
+				matches[index] = int32(position + 1)
+				break
+			} else if answer.Key.ASN >= probe.Key.ASN && compareByKey(*answer, newUnanswered(*probe)) > 0 {
+				break
+			}
+		}
+	}
+	return matches
+}
+
+// summarizeAnswers replaces the answers that matchAnswers takes with a summary, and a list whose length does not depend
 // on the number of probes. If that overflows, the remaining probes under whose keys the router has routes count as unanswered.
 func (l *islandList) summarizeAnswers(answers []api.ProbeAnswer) (summary answerSummary, listed []api.ProbeAnswer) {
-	probes, getAnswer := l.probes, l.matchAnswers(answers)
+	probes, matches := l.probes, l.matchAnswers(answers)
+	for len(matches) > 0 && matches[len(matches)-1] == 0 {
+		matches = matches[:len(matches)-1]
+	}
 	var coveredCount, exceptionCount int
-	for index, probe := range probes {
-		answer, isAnswered := getAnswer(index)
-		if !hasPassed(probe.Probe, answer) {
+	for index, match := range matches {
+		probe := &probes[index]
+		if match == 0 || !hasPassed(probe.Probe, answers[match-1]) {
 			if len(listed) == maxExceptionCount {
 				break
 			}
-			listed = append(listed, answer)
+			if listed = append(listed, newUnanswered(probe.Probe)); match != 0 {
+				listed[len(listed)-1] = answers[match-1]
+			}
 		}
-		if isAnswered {
+		if match != 0 {
 			summary.through, coveredCount, exceptionCount = probe.number, index+1, len(listed)
 		}
 	}
-	listed = listed[:exceptionCount]
-	for index := coveredCount; index < len(probes); index++ {
-		switch answer, isAnswered := getAnswer(index); {
-		case answer.RouteCount == 0:
+	listed, summary.zeros = listed[:exceptionCount], make([]zeroAnswer, 0, len(matches)-coveredCount)
+	for index := coveredCount; index < len(matches); index++ {
+		if matches[index] == 0 {
+			continue
+		}
+		if answer := &answers[matches[index]-1]; answer.RouteCount == 0 {
 			summary.zeros = append(summary.zeros, newZeroAnswer(probes[index].number, answer.Quiescent))
-		case isAnswered && probes[index].Emergency && len(listed) < exceptionCount+maxExceptionCount:
-			listed = append(listed, answer)
+		} else if probes[index].Emergency && len(listed) < exceptionCount+maxExceptionCount {
+			listed = append(listed, *answer)
 		}
 	}
 	summary.zeros = slices.Compact(summary.zeros)
 	return summary, listed
 }
 
-// findExplicitAnswer is getAnswer without the watermark.
-func (s *routerState) findExplicitAnswer(probe api.Probe, number uint64) (answer api.ProbeAnswer, isFound bool) {
-	answer, isFound = findAnswer(s.report.Answers, probe)
-	if zero, isZero := s.summary.findZero(number); isZero && !isFound {
-		answer.RouteCount, answer.Quiescent, isFound = 0, zero.isQuiescent(), true
-	}
-	return answer, isFound
-}
-
 // getAnswer returns the router's answer to a probe that is addressed to it under number.
 func (s *routerState) getAnswer(probe api.Probe, number uint64) api.ProbeAnswer {
-	answer, isFound := s.findExplicitAnswer(probe, number)
-	if !isFound && number <= s.summary.through {
-		answer.RouteCount, answer.Quiescent = 0, true
+	answer, isListed := findAnswer(s.report.Answers, probe)
+	if zero, isZero := s.summary.findZero(number); !isListed && (isZero || number <= s.summary.through) {
+		answer.RouteCount, answer.Quiescent = 0, !isZero || zero.isQuiescent()
 	}
 	return answer
 }

@@ -48,7 +48,7 @@ func (e *gateEvaluation) describeRouter(v *vertex) api.BlockingRouter {
 		blockingRouter = newBlockingRouter(v.record.id, api.CauseExempt, "the federation has exempted it from the gates")
 	case !v.hasReported || current != presenceReporting:
 		blockingRouter = e.describeSilence(v.record, e.now.Sub(v.lastReportAt), e.now)
-		if e.query.Silent != api.SilentAwaited && !e.isSkipped(groupKey{presence: current, isStale: v.hasReported && !v.report.Fresh}) {
+		if e.query.Silent != api.SilentAwaited && !e.selectSkipped().Test(v.record.slot) {
 			blockingRouter.WaitEndsAt = v.lastReportAt.Add(e.cycle.FreshnessLimit())
 		}
 	default:
@@ -82,36 +82,44 @@ func (a *Aggregator) describeSilence(record *routerRecord, silence time.Duration
 
 func (s *routerState) describeReport(query api.GateQuery, answer api.ProbeAnswer) (cause, reason string) {
 	position, details, isDrain := s.report.Position, s.getDetails(), query.Probe.ProbeRound != 0
-	positions := fmt.Sprintf("view is at epoch %d serial %d, expected epoch %d serial %d",
-		position.Epoch, position.Serial, query.Position.Epoch, query.Position.Serial)
-	backlog := fmt.Sprintf("%d routes are queued for peer %s", details.QueuedCount, details.SlowestPeer)
-	if details.QueuedCount == 1 {
-		backlog = "1 route is queued for peer " + details.SlowestPeer
-	}
-	dependence := fmt.Sprintf("%d routes depend on the old key", answer.RouteCount)
-	if answer.RouteCount == 1 {
-		dependence = "1 route depends on the old key"
-	}
 	switch {
 	case isDrain && answer.RouteCount > 0 && details.QueuedCount > 0:
-		return api.CauseDependent, dependence + ", and " + backlog
+		return api.CauseDependent, describeDependence(answer) + ", and " + describeBacklog(details)
 	case isDrain && answer.RouteCount > 0:
-		return api.CauseDependent, dependence
+		return api.CauseDependent, describeDependence(answer)
 	case position == model.Position{}:
 		return api.CauseNoView, "has no view"
 	case !s.report.Fresh:
 		return api.CauseStaleView, "view is stale"
 	case isDrain && details.QueuedCount > 0:
-		return api.CauseSlowSession, backlog
+		return api.CauseSlowSession, describeBacklog(details)
 	case isDrain:
 		return api.CauseNoAnswer, "has not answered the probe: it is on its way through the caches, or BGP sessions are still draining"
 	case position.Compare(query.Position) < 0:
-		return api.CauseOlderView, positions
+		return api.CauseOlderView, describePosition(position, query.Position)
 	case position.Epoch != query.Position.Epoch:
-		return api.CauseNewerEpoch, positions
+		return api.CauseNewerEpoch, describePosition(position, query.Position)
 	default:
 		return api.CauseDegraded, "view holds an outdated copy of this publication point"
 	}
+}
+
+func describePosition(actual, expected model.Position) string {
+	return fmt.Sprintf("view is at epoch %d serial %d, expected epoch %d serial %d", actual.Epoch, actual.Serial, expected.Epoch, expected.Serial)
+}
+
+func describeBacklog(details *api.RouterDetails) string {
+	if details.QueuedCount == 1 {
+		return "1 route is queued for peer " + details.SlowestPeer
+	}
+	return fmt.Sprintf("%d routes are queued for peer %s", details.QueuedCount, details.SlowestPeer)
+}
+
+func describeDependence(answer api.ProbeAnswer) string {
+	if answer.RouteCount == 1 {
+		return "1 route depends on the old key"
+	}
+	return fmt.Sprintf("%d routes depend on the old key", answer.RouteCount)
 }
 
 func (e *gateEvaluation) describeStalledPeer(v *vertex) api.BlockingRouter {

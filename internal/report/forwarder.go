@@ -63,7 +63,7 @@ type Forwarder struct {
 }
 
 type forwardedReport struct {
-	// report has normalized answers.
+	// report has a set of answers in the order of compareByKey.
 	report     api.RouterReport
 	reporterID uint64
 	receivedAt time.Time
@@ -77,6 +77,8 @@ type forwardedReport struct {
 	summary      answerSummary
 	listed       []api.ProbeAnswer
 	summarizedAt *islandList
+	// assignmentDigest is that of the probes from which summarizedAt was taken.
+	assignmentDigest uint64
 }
 
 // NewForwarder returns a forwarder that does nothing until Run is called.
@@ -99,7 +101,7 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 	}
 	id := routerID{report.ASN, report.Router}
 	entry := &forwardedReport{report: report, reporterID: id.computeReporterID(), receivedAt: time.Now()}
-	entry.report.Answers = normalizeAnswers(slices.Clone(report.Answers))
+	entry.report.Answers = sortedset.From(report.Answers, compareByKey)
 	f.reportsMutex.Lock()
 	defer f.reportsMutex.Unlock()
 	previous := f.reports[id]
@@ -113,6 +115,7 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 		notify.Send(f.changed)
 	} else {
 		entry.summary, entry.listed, entry.summarizedAt = previous.summary, previous.listed, previous.summarizedAt
+		entry.assignmentDigest = previous.assignmentDigest
 	}
 	if previous != nil && f.emergencies.isAdvancedBy(&previous.report, &entry.report) {
 		f.pacer.Expedite()
@@ -170,8 +173,8 @@ func (f *Forwarder) computeDebounce() time.Duration {
 	known := f.getKnownProbes()
 	count := 1 + len(known.probes)
 	debounce := min(time.Duration(count)*4*time.Millisecond, f.cycle.PollInterval(), maxPause)
-	if known.hasIslands() { // The size of a report then does not depend on the count.
-		debounce = min(debounce, 100*time.Millisecond+time.Duration(count*(300+count))*time.Microsecond)
+	if known.hasIslands() { // A report then takes about a byte for each probe.
+		debounce = min(debounce, 100*time.Millisecond+time.Duration(count)*100*time.Microsecond)
 	}
 	return debounce
 }
@@ -196,7 +199,7 @@ func (f *Forwarder) sendReports(ctx context.Context) error {
 		request.StandardClients = clients[:min(len(clients), maxStandardClientCount)]
 	}
 	if err := f.postRequest(f.traceLocalAddress(ctx), pathSubmit, request, known); err != nil {
-		f.markAllUnsent()
+		f.markUnsent(batch)
 		return err
 	}
 	waitForSignal(ctx, f.changed, f.cycle.PollInterval()-f.computeDebounce())
@@ -243,18 +246,19 @@ func (f *Forwarder) collectBatch() ([]packedReport, knownProbes) {
 	return batch, known
 }
 
-// updateSummary reports whether the summary has changed.
+// updateSummary reports whether the leader may lack part of the summary.
 func (r *forwardedReport) updateSummary(known knownProbes) bool {
 	if !known.hasIslands() {
 		r.summary, r.listed, r.summarizedAt = answerSummary{}, r.report.Answers, nil
 		return false
 	}
 	list := known.getIslandList(r.reporterID)
-	if r.summarizedAt == list {
-		return false
+	isReassigned := r.assignmentDigest != known.assignmentDigest && r.summary.through > 0
+	if r.assignmentDigest = known.assignmentDigest; r.summarizedAt == list {
+		return isReassigned
 	}
 	summary, listed := list.summarizeAnswers(r.report.Answers)
-	hasChanged := summary.through > r.summary.through || !slices.Equal(listed, r.listed)
+	hasChanged := isReassigned || summary.through > r.summary.through || !slices.Equal(listed, r.listed)
 	for change := range sortedset.Diff(r.summary.zeros, summary.zeros, cmp.Compare) {
 		hasChanged = hasChanged || !change.Withdraw
 	}
@@ -267,6 +271,18 @@ func (f *Forwarder) markAllUnsent() {
 	defer f.reportsMutex.Unlock()
 	for _, entry := range f.reports {
 		entry.isSent, entry.areDetailsSent = false, false
+	}
+	notify.Send(f.changed)
+}
+
+// markUnsent queues the routers of a batch again. If it lacked their details, the leader asks for those that it lacks too.
+func (f *Forwarder) markUnsent(batch []packedReport) {
+	f.reportsMutex.Lock()
+	defer f.reportsMutex.Unlock()
+	for _, report := range batch {
+		if entry := f.reports[routerID{report.ASN, report.Router}]; entry != nil {
+			entry.isSent, entry.areDetailsSent = false, entry.areDetailsSent && report.Details == nil
+		}
 	}
 	notify.Send(f.changed)
 }
@@ -335,7 +351,7 @@ func (f *Forwarder) setProbes(next knownProbes, awaitedPositions []model.Positio
 }
 
 // markOutdatedSummaries queues each report that answers a probe of known which its summary does not cover,
-// because the probe has a new number or has reached the router through another cache.
+// because the probe has new flags or has reached the router through another cache.
 func (f *Forwarder) markOutdatedSummaries(known knownProbes) {
 	f.reportsMutex.Lock()
 	defer f.reportsMutex.Unlock()

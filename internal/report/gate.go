@@ -1,9 +1,9 @@
 package report
 
 import (
+	"cmp"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
@@ -41,9 +41,10 @@ type gateEvaluation struct {
 	// registered, which may be nil, and number are those of query.Probe.
 	registered *registeredProbe
 	number     uint64
-	// awaited holds the routers whose answers the gate needs.
-	awaited routerSet
-	// nameLimit bounds each list of routers in the evidence. With 0, only api.GateEvidence.IsOpen is exact.
+	// covered holds the routers of the gate's indexes, and answers all answers to query.Probe.
+	covered *routerSet
+	answers probeAnswers
+	// nameLimit bounds each list of routers in the evidence. With 0, only api.GateEvidence.IsOpen and SilentWait are exact.
 	nameLimit int
 	evidence  api.GateEvidence
 }
@@ -56,10 +57,8 @@ func (a *Aggregator) EvaluateGate(asn uint32, query api.GateQuery, now time.Time
 // collectEvidence leaves out the disconnected external routers, which are the same for every gate.
 func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, nameLimit int, now time.Time) api.GateEvidence {
 	e := gateEvaluation{snapshot: a.refreshSnapshot(now), caller: caller, query: query, number: unregisteredNumber, nameLimit: nameLimit}
-	e.evidence = api.GateEvidence{
-		HasIslands: true, Quiescent: query.Probe.PreviousProbeRound != 0,
-		IsFederationReporting: query.Router != "" && e.isFederationReporting(),
-	}
+	e.evaluationCount++
+	e.evidence = api.GateEvidence{HasIslands: true, IsFederationReporting: query.Router != "" && e.isFederationReporting()}
 	var covered scope
 	if e.registered = a.findProbe(caller.asn, query); e.registered != nil {
 		covered, e.number = e.registered.scope, e.registered.number
@@ -70,31 +69,45 @@ func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, name
 	if e.lacksTunnelReport && e.evidence.NonReportingCount > 0 && query.Probe.ProbeRound != 0 {
 		e.evidence.TunnelWait = max(a.startedAt.Add(a.cycle.FreshnessLimit()).Sub(now), 0)
 	}
-	if !e.hasKnownSessions() {
-		e.addIndexes(indexes)
-		isPreviousProbeRoundComplete := e.registered == nil || !query.IsPreviousProbeRoundPartial
-		e.evidence.Quiescent = e.evidence.Quiescent && e.evidence.BlockingRouterCount == 0 && isPreviousProbeRoundComplete
+	e.addIndexes(indexes)
+	if query.Probe.ProbeRound == 0 {
+		e.addViews()
 		return e.evidence
 	}
-	e.evidence.AllowsPartialProbeRound = true
-	e.evidence.HasReleasedRouters = e.registered.probeRoundScope.awaited != nil
+	e.answers = e.collectAnswers(query.Probe, e.registered)
+	if !e.hasKnownSessions() {
+		e.addAnswers(nil)
+		isPreviousProbeRoundComplete := e.registered == nil || !query.IsPreviousProbeRoundPartial
+		areZerosQuiescent := e.answers.zero.Intersection(e.covered).Difference(e.answers.quiescent).DifferenceCardinality(e.selectSkipped()) == 0
+		e.evidence.Quiescent = query.Probe.PreviousProbeRound != 0 && e.evidence.BlockingRouterCount == 0 && areZerosQuiescent &&
+			isPreviousProbeRoundComplete
+		return e.evidence
+	}
+	awaited := e.registered.probeRoundScope.awaited
+	e.evidence.AllowsPartialProbeRound, e.evidence.HasReleasedRouters = true, awaited != nil
 	unscoped := e
-	e.awaited = e.registered.probeRoundScope.awaited
-	e.addIndexes(indexes)
-	e.evidence.Quiescent = e.evidence.BlockingRouterCount == 0 && e.isLastProbeRound(indexes)
-	if e.evidence.BlockingRouterCount == 0 && !e.evidence.Quiescent && e.awaited != nil &&
-		now.Sub(e.registered.startedAt) < a.getReportSkew() {
+	e.addAnswers(awaited)
+	e.evidence.Quiescent = e.evidence.BlockingRouterCount == 0 && e.isLastProbeRound()
+	if e.evidence.BlockingRouterCount == 0 && !e.evidence.Quiescent && awaited != nil && now.Sub(e.registered.startedAt) < a.getReportSkew() {
 		// A router that misses a probe round becomes unverified, which would widen the later ones.
-		unscoped.addIndexes(indexes)
-		unscoped.evidence.Quiescent = false
+		unscoped.addAnswers(nil)
 		return unscoped.evidence
 	}
 	return e.evidence
 }
 
 func (e *gateEvaluation) addIndexes(indexes []*routerIndex) {
+	e.covered = &routerSet{}
+	evidence := &e.evidence
 	for _, index := range indexes {
-		e.addIndex(index)
+		e.covered.InPlaceUnion(&index.routers)
+		evidence.EnrolledCount += index.counts.EnrolledCount
+		evidence.ReportedCount += index.counts.ReportedCount
+		evidence.NetworkCount += index.counts.NetworkCount
+		evidence.ReportedNetworkCount += index.counts.ReportedNetworkCount
+		if e.query.Probe.ProbeRound != 0 && e.nameLimit > 0 {
+			evidence.AnsweredNetworkCount += e.countAnsweredNetworks(index, e.number)
+		}
 	}
 }
 
@@ -161,9 +174,9 @@ func (e *gateEvaluation) countNonReportingRouters() {
 // addDegradedRouters holds a scheduled stage gate for the routers that only ended sessions link to the island, if their caches
 // reject the caller's publication. Unlike others, they would not get the key when a session returns.
 func (e *gateEvaluation) addDegradedRouters(owner *island, signer *vertex) {
-	for _, v := range owner.degraded {
-		isInSignerIndex := signer != nil && (v == signer || v.cluster != nil && v.cluster == signer.cluster)
-		if !isInSignerIndex && e.caller.holdsAnyASN(v.report.DegradedASNs) {
+	for slot := range e.selectDegradedRouters(e.caller).Intersection(&owner.withoutRole).EachSet() {
+		v := e.bySlot[slot]
+		if isInSignerIndex := signer != nil && (v == signer || v.cluster != nil && v.cluster == signer.cluster); !isInSignerIndex {
 			e.evidence.EnrolledCount++
 			e.evidence.ReportedCount++
 			e.addRouters(&e.evidence.BlockingRouters, &e.evidence.BlockingRouterCount, []*vertex{v}, e.describeRouter)
@@ -179,153 +192,124 @@ func (e *gateEvaluation) addRouters(named *[]api.BlockingRouter, count *int, rou
 	}
 }
 
-func (e *gateEvaluation) addIndex(index *routerIndex) {
+// addRouterSet is addRouters for a set.
+func (e *gateEvaluation) addRouterSet(named *[]api.BlockingRouter, count *int, routers *routerSet, describe func(*vertex) api.BlockingRouter) {
+	*count += int(routers.Count())
+	limit := e.nameLimit - len(*named)
+	if limit == 0 {
+		return
+	}
+	var first []uint
+	for slot := range routers.EachSet() {
+		if len(first) < limit || e.compareDelays(slot, first[limit-1]) < 0 {
+			position, _ := slices.BinarySearchFunc(first, slot, e.compareDelays)
+			first = slices.Insert(first[:min(len(first), limit-1)], position, slot)
+		}
+	}
+	for _, slot := range first {
+		*named = append(*named, describe(e.bySlot[slot]))
+	}
+}
+
+// compareDelays orders first the routers that do not report, then those with routes under the key, and then those furthest behind.
+func (e *gateEvaluation) compareDelays(x, y uint) int {
+	order := compareMembership(&e.presences[presenceReporting], x, y)
+	if e.query.Probe.ProbeRound == 0 {
+		order = cmp.Or(order, e.reports.positions[x].Compare(e.reports.positions[y]))
+	} else {
+		order = cmp.Or(order, compareMembership(e.answers.dependent, y, x), cmp.Compare(e.reports.watermarks[x], e.reports.watermarks[y]))
+	}
+	return cmp.Or(order, cmp.Compare(e.ranks[x], e.ranks[y]))
+}
+
+// compareMembership orders the elements of set last.
+func compareMembership(set *routerSet, x, y uint) int {
+	switch hasX := set.Test(x); {
+	case hasX == set.Test(y):
+		return 0
+	case hasX:
+		return 1
+	}
+	return -1
+}
+
+// selectSkipped returns the routers for which the gate does not wait.
+func (e *gateEvaluation) selectSkipped() *routerSet {
+	if e.query.Silent == api.SilentAwaited {
+		return &e.presences[presenceExempt]
+	}
+	skipped := e.presences[presenceExempt].Union(&e.presences[presenceAbsent])
+	if e.query.Silent == api.SilentSkipped {
+		skipped.InPlaceUnion(&e.presences[presenceSilent])
+	}
+	if e.query.FreshOnly {
+		skipped.InPlaceUnion(&e.reports.stale)
+	}
+	return skipped
+}
+
+// addPendingRouters adds the routers that have not passed the gate, and returns those of them that it does not skip.
+func (e *gateEvaluation) addPendingRouters(pending *routerSet) (blocking *routerSet) {
 	evidence := &e.evidence
-	evidence.EnrolledCount += index.counts.EnrolledCount
-	evidence.ReportedCount += index.counts.ReportedCount
-	evidence.NetworkCount += index.counts.NetworkCount
-	evidence.ReportedNetworkCount += index.counts.ReportedNetworkCount
-	for _, group := range index.groups {
-		previousCount := evidence.BlockingRouterCount
-		if e.query.Probe.ProbeRound != 0 {
-			e.addAnswers(group)
-		} else if !group.hasStandardView { // Such a router makes its island's extent unknown, so it gets the fixed wait.
-			e.addViews(group)
-		}
-		if count := evidence.BlockingRouterCount - previousCount; count > 0 && group.presence != presenceReporting {
-			evidence.SilentCount += count
-			evidence.SilentWait = max(evidence.SilentWait, group.lastReportAt.Add(e.cycle.FreshnessLimit()).Sub(e.now))
-		}
+	blocking = pending.Difference(e.selectSkipped())
+	e.addRouterSet(&evidence.BlockingRouters, &evidence.BlockingRouterCount, blocking, e.describeRouter)
+	e.addRouterSet(&evidence.Skipped, &evidence.SkippedCount, pending.Difference(blocking), e.describeRouter)
+	for slot := range blocking.Difference(&e.presences[presenceReporting]).EachSet() {
+		evidence.SilentCount++
+		evidence.SilentWait = max(evidence.SilentWait, e.bySlot[slot].lastReportAt.Add(e.cycle.FreshnessLimit()).Sub(e.now))
 	}
-	if e.query.Probe.ProbeRound != 0 {
-		unansweredCount, _ := slices.BinarySearch(index.networkWatermarks, e.number)
-		evidence.AnsweredNetworkCount += len(index.networkWatermarks) - unansweredCount
-		for _, routers := range [][]*vertex{index.stalled[e.query.Probe.Key], index.saturated} {
-			e.addRouters(&evidence.Stalled, &evidence.StalledCount, routers, e.describeStalledPeer)
-		}
-	}
-}
-
-func (e *gateEvaluation) isSkipped(key groupKey) bool {
-	switch {
-	case key.presence == presenceExempt:
-		return true
-	case e.query.Silent == api.SilentAwaited:
-		return false
-	case key.presence == presenceSilent && e.query.Silent == api.SilentSkipped:
-		return true
-	}
-	return key.presence == presenceAbsent || e.query.FreshOnly && key.isStale
-}
-
-// selectList returns where the evidence has those routers of group that have not passed the gate.
-func (e *gateEvaluation) selectList(group *routerGroup) (named *[]api.BlockingRouter, count *int) {
-	if e.isSkipped(group.groupKey) {
-		return &e.evidence.Skipped, &e.evidence.SkippedCount
-	}
-	return &e.evidence.BlockingRouters, &e.evidence.BlockingRouterCount
+	return blocking
 }
 
 // addViews does not accept a later epoch, which may have lost the publication.
-func (e *gateEvaluation) addViews(group *routerGroup) {
-	routers := group.byPosition
-	countBefore := func(position model.Position) int {
-		return sort.Search(len(routers), func(index int) bool { return routers[index].report.Position.Compare(position) >= 0 })
-	}
-	start := countBefore(e.query.Position)
-	end := max(start, countBefore(model.Position{Epoch: e.query.Position.Epoch + 1}))
-	if !routers[0].hasReported || e.caller.holdsAnyASN(routers[0].report.DegradedASNs) {
-		end = start
-	}
-	named, count := e.selectList(group)
-	e.addRouters(named, count, routers[:start], e.describeRouter)
-	e.addRouters(named, count, routers[end:], e.describeRouter)
-	if group.presence != presenceExempt {
-		e.evidence.ConfirmedCount += end - start
-	}
+func (e *gateEvaluation) addViews() {
+	expected := e.query.Position
+	confirmed := selectSlots(e.reports.positions, func(position model.Position) bool {
+		return position.Epoch == expected.Epoch && position.Serial >= expected.Serial
+	})
+	// A router with a standard view makes its island's extent unknown, so it gets the fixed wait.
+	routers := e.covered.Difference(&e.reports.standardViews)
+	confirmed.InPlaceIntersection(routers)
+	confirmed.InPlaceIntersection(&e.reports.reported)
+	confirmed.InPlaceDifference(e.selectDegradedRouters(e.caller))
+	e.addPendingRouters(routers.Difference(confirmed))
+	e.evidence.ConfirmedCount += int(confirmed.DifferenceCardinality(&e.presences[presenceExempt]))
 }
 
-// addAnswers takes time in proportion to the answers that the reports list for the probe.
-func (e *gateEvaluation) addAnswers(group *routerGroup) {
-	index, probe := group.indexAnswers(), e.query.Probe
-	routers := index.byWatermark
-	behindCount := index.countBehind(e.number)
-	named, count := e.selectList(group)
-	zeros := index.zeros.getTotals(e.number)
-	unansweredCount, totals := behindCount-int(zeros.routerCount), index.totals[behindCount]
-	totals.sentCount -= zeros.sentCount
-	var dependentCount, routeCount, releasedCount int
-	if e.awaited != nil {
-		totals = outputTotals{}
-		for _, v := range routers[:behindCount] {
-			_, isListed := v.findExplicitAnswer(probe, e.number)
-			if e.awaited.containsRouter(v) {
-				totals = totals.addRouter(v)
-				if !isListed && e.nameLimit == 0 && !e.isSkipped(group.groupKey) {
-					break // The gate is closed, and the caller needs no more.
-				}
-			} else if !isListed {
-				releasedCount++
-			}
-		}
+// addAnswers takes the routers whose answers the gate needs, or nil for all.
+func (e *gateEvaluation) addAnswers(awaited *routerSet) {
+	evidence, answers := &e.evidence, e.answers
+	answered := answers.zero.Union(answers.dependent).Intersection(e.covered)
+	unanswered := e.covered.Difference(answered)
+	if awaited != nil {
+		unanswered.InPlaceIntersection(awaited)
 	}
-	isQuiescent, isRetaining := zeros.quiescentCount == zeros.routerCount, false
-	for _, listed := range index.listed[getProbeID(probe)] {
-		v, answer := listed.router, listed.answer
-		if _, isCounted := v.summary.findZero(e.number); v.summary.through < e.number && !isCounted {
-			unansweredCount--
-			if e.awaited.containsRouter(v) {
-				totals.sentCount -= v.getDetails().SentCount
-			}
-		}
-		if answer.RouteCount == 0 {
-			isQuiescent = isQuiescent && answer.Quiescent
-			continue
-		}
-		if answer.RouteCount == unansweredRouteCount {
-			unansweredCount++
-			if !e.awaited.containsRouter(v) {
-				releasedCount++
-				continue
-			}
-		} else {
-			dependentCount++
-			routeCount += answer.RouteCount
-			isRetaining = isRetaining || len(v.getDetails().RetainedPeerIDs) > 0
-		}
-		if e.nameLimit == 0 && !e.isSkipped(group.groupKey) {
-			*count++
-			return // The gate is closed, and the caller needs no more.
-		}
-		totals = totals.addRouter(v)
-		if len(*named) < e.nameLimit {
-			*named = append(*named, e.describeRouter(v))
-		}
+	blocking := e.addPendingRouters(unanswered.Union(answers.dependent.Intersection(e.covered)))
+	if e.nameLimit == 0 {
+		return
 	}
-	*count += unansweredCount - releasedCount + dependentCount
-	for position := 0; position < behindCount && len(*named) < min(e.nameLimit, *count); position++ {
-		if _, isListed := routers[position].findExplicitAnswer(probe, e.number); !isListed && e.awaited.containsRouter(routers[position]) {
-			*named = append(*named, e.describeRouter(routers[position]))
-		}
+	evidence.AnsweredCount = int(answered.DifferenceCardinality(e.selectSkipped()))
+	for slot := range blocking.EachSet() {
+		output := e.reports.outputs[slot]
+		evidence.SentCount += output.sentCount
+		evidence.HoldTime = max(evidence.HoldTime, output.holdTime)
 	}
-	if evidence := &e.evidence; !e.isSkipped(group.groupKey) {
-		evidence.AnsweredCount += len(routers) - unansweredCount
-		if dependentCount == 0 && unansweredCount > releasedCount && e.nameLimit > 0 && slices.ContainsFunc(index.overflowed, e.mayHideRoutes) {
-			evidence.DependentCount++
-		}
-		evidence.DependentCount += dependentCount
-		evidence.RouteCount += routeCount
-		evidence.Quiescent = evidence.Quiescent && isQuiescent
-		evidence.IsRetaining = evidence.IsRetaining || isRetaining
-		if unansweredCount-releasedCount+dependentCount > 0 {
-			evidence.SentCount += totals.sentCount
-			evidence.HoldTime = max(evidence.HoldTime, totals.holdTime)
-		}
+	dependent := answers.dependent.Intersection(blocking)
+	evidence.DependentCount, evidence.RouteCount = int(dependent.Count()), answers.listed.routeCount
+	for slot := range answers.dependent.Difference(blocking).EachSet() {
+		evidence.RouteCount -= e.bySlot[slot].getAnswer(e.query.Probe, e.number).RouteCount
 	}
+	evidence.IsRetaining = dependent.IntersectionCardinality(&e.reports.retaining) > 0
+	if blocking.Difference(&answers.listed.all).IntersectionCardinality(&e.reports.overflowed) > 0 {
+		evidence.DependentCount = max(evidence.DependentCount, 1) // An answer that a full summary lacks must not time out as a missing one.
+	}
+	stalled := e.selectStalledRouters(e.query.Probe.Key).Intersection(e.covered)
+	e.addRouterSet(&evidence.Stalled, &evidence.StalledCount, e.removeAbsentRouters(stalled), e.describeStalledPeer)
 }
 
-// mayHideRoutes reports whether the full summary of v lacks an answer that the gate awaits. It must not time out as a missing one.
-func (e *gateEvaluation) mayHideRoutes(v *vertex) bool {
-	_, isListed := v.findExplicitAnswer(e.query.Probe, e.number)
-	return !isListed && v.summary.through < e.number && e.awaited.containsRouter(v)
+// removeAbsentRouters removes the exempt ones too, and returns routers.
+func (s *snapshot) removeAbsentRouters(routers *routerSet) *routerSet {
+	routers.InPlaceDifference(&s.presences[presenceAbsent])
+	routers.InPlaceDifference(&s.presences[presenceExempt])
+	return routers
 }

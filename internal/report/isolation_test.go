@@ -36,17 +36,20 @@ func TestSessionsAreNotCountedForEachGate(t *testing.T) {
 	for index := range byte(100) {
 		heartbeat.StandardClients = append(heartbeat.StandardClients, netip.AddrFrom4([4]byte{192, 0, 2, index}))
 	}
+	request := GateRequest{ExternalRouters: []ExternalRouter{{Name: "edge"}}, Gates: make([]api.GateQuery, MaxGateCount)}
+	countAllocations := func() float64 {
+		return testing.AllocsPerRun(1, func() {
+			response, err := server.queryGates(t.Context(), externalASN, &request)
+			require.NoError(t, err)
+			require.Len(t, response.Evidence, MaxGateCount)
+		})
+	}
+	withoutSessions := countAllocations()
 	for index := range maxCachesPerNetwork {
 		_, addErr := server.addReports(identity.Identity{ASN: externalASN, Name: fmt.Sprint("cache", index)}, &heartbeat)
 		require.NoError(t, addErr)
 	}
-	request := GateRequest{ExternalRouters: []ExternalRouter{{Name: "edge"}}, Gates: make([]api.GateQuery, MaxGateCount)}
-	allocationCount := testing.AllocsPerRun(1, func() {
-		response, err := server.queryGates(t.Context(), externalASN, &request)
-		require.NoError(t, err)
-		require.Len(t, response.Evidence, MaxGateCount)
-	})
-	require.Less(t, allocationCount, float64(MaxGateCount))
+	require.Less(t, countAllocations()-withoutSessions, float64(MaxGateCount))
 }
 
 func TestChangesDoNotWaitForARequest(t *testing.T) {
@@ -79,6 +82,6 @@ func TestFurtherLongPollOfANetworkEndsAnEarlierOne(t *testing.T) {
 			go func() { _, _ = server.queryGates(t.Context(), testASN, &request) }()
 		}
 		synctest.Wait()
-		require.Len(t, server.waiters, 4)
+		require.Len(t, server.waiters[testASN], 4)
 	})
 }

@@ -26,17 +26,20 @@ type knownProbes struct {
 // islandList holds the probes of one island and those of the federation, sorted by number.
 type islandList struct {
 	probes []addressedProbe
-	// byProbeRoundID holds their indexes, in the order of compareProbeRoundIDs.
-	byProbeRoundID []int32
+	// byKey holds their indexes, in the order of compareByKey.
+	byKey []int32
 }
 
 func newIslandList(probes []addressedProbe) *islandList {
 	list := &islandList{probes, make([]int32, len(probes))}
 	for index := range probes {
-		list.byProbeRoundID[index] = int32(index)
+		list.byKey[index] = int32(index)
 	}
-	slices.SortFunc(list.byProbeRoundID, func(x, y int32) int {
-		return compareProbeRoundIDs(getProbeID(probes[x].Probe), getProbeID(probes[y].Probe))
+	slices.SortFunc(list.byKey, func(x, y int32) int {
+		if left, right := probes[x].Key.ASN, probes[y].Key.ASN; left != right {
+			return cmp.Compare(left, right)
+		}
+		return compareByKey(newUnanswered(probes[x].Probe), newUnanswered(probes[y].Probe))
 	})
 	return list
 }

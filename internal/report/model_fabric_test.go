@@ -307,7 +307,7 @@ func (m *fabricModel) answerProbe(router *modelRouter, probe api.Probe) (answer 
 	default:
 		answer.Quiescent = router.activityCount == 0 && !hasLostSession
 	}
-	if router.firstCounts[probe.ProbeRound] < 0 && isFlushed(answer) {
+	if router.firstCounts[probe.ProbeRound] < 0 && (answer.RouteCount == 0 || answer.Quiescent) {
 		router.firstCounts[probe.ProbeRound] = router.activityCount
 	}
 	return answer, true

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 )
@@ -322,7 +323,7 @@ func (m *fabricModel) sendReport(router *modelRouter, isHeartbeat bool) {
 	report.Sequence = router.sequence
 	router.lastReport = report
 	m.sendToCache(router, func() {
-		report.Answers = normalizeAnswers(slices.Clone(report.Answers))
+		report.Answers = sortedset.From(report.Answers, compareByKey)
 		router.cache.entry = &forwardedReport{report: report, reporterID: router.getReporterID(), receivedAt: m.now}
 		m.forwardReport(router)
 	})

@@ -132,6 +132,7 @@ func (a *Aggregator) getAssignment(caller identity.Identity) *assignment {
 		return cache.assignment
 	}
 	result := &assignment{snapshotNumber: a.snapshotCount, islandIDs: map[uint64]bool{federationID: true}}
+	var joinedVersion uint64
 	maps.DeleteFunc(cache.routers, func(record *routerRecord, _ struct{}) bool { return a.routers[record.id] != record })
 	for _, record := range slices.SortedFunc(maps.Keys(cache.routers), func(x, y *routerRecord) int {
 		return cmp.Compare(x.reporterID, y.reporterID)
@@ -139,7 +140,7 @@ func (a *Aggregator) getAssignment(caller identity.Identity) *assignment {
 		if a.snapshot != nil && a.snapshot.byID[record.reporterID] != nil {
 			id := a.snapshot.byID[record.reporterID].component.island.id
 			result.packed = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(result.packed, record.reporterID), id)
-			result.islandIDs[id] = true
+			result.islandIDs[id], joinedVersion = true, max(joinedVersion, record.joinedVersion)
 		}
 	}
 	var packedIDs []byte
@@ -148,7 +149,8 @@ func (a *Aggregator) getAssignment(caller identity.Identity) *assignment {
 	}
 	result.packedIslandIDs = string(packedIDs)
 	digest := fnv.New64a()
-	_, _ = digest.Write(result.packed)
+	// A new digest makes the cache repeat the watermarks, also that of a router which has left its island and returned.
+	_, _ = digest.Write(binary.BigEndian.AppendUint64(slices.Clip(result.packed), joinedVersion))
 	result.digest = digest.Sum64() | 1
 	cache.assignment = result
 	return result

@@ -9,124 +9,93 @@ import (
 // No route under a key is left or in transit if each router has answered zero after its peers had consumed all that any
 // router sent under that key. So a router that has answered zero is awaited again only after a peer may have sent the key.
 
-// maxProbeRoundScopeSize bounds each set of a probeRoundScope. A larger one is replaced by all routers.
-const maxProbeRoundScopeSize = 2048
-
-// routerSet holds every router if it is nil.
-type routerSet map[*routerRecord]struct{}
-
-func (s routerSet) containsRouter(v *vertex) bool {
-	_, isListed := s[v.record]
-	return isListed || s == nil
-}
-
-func (s *routerSet) addRouter(v *vertex) {
-	if *s != nil {
-		(*s)[v.record] = struct{}{}
-	}
-	if len(*s) > maxProbeRoundScopeSize {
-		*s = nil
-	}
-}
-
-// probeRoundScope is what earlier probe rounds leave to one probe round. The zero value is that of a first probe round.
+// probeRoundScope is what earlier probe rounds leave to one probe round. A set holds every router if it is nil,
+// so the zero value is that of a first probe round.
 type probeRoundScope struct {
 	// awaited holds the routers that may have the key.
-	awaited routerSet
+	awaited *routerSet
 	// unverified holds those that may have sent it even if they answer as quiescent, because an earlier answer was missing.
-	unverified routerSet
+	unverified *routerSet
 }
 
-// addJoiner adds a router that no earlier probe round has addressed.
-func (s *probeRoundScope) addJoiner(v *vertex) {
-	s.awaited.addRouter(v)
-	s.unverified.addRouter(v)
+// addJoiners adds routers that no earlier probe round has addressed.
+func (s *probeRoundScope) addJoiners(routers *routerSet) {
+	for _, set := range []*routerSet{s.awaited, s.unverified} {
+		if set != nil {
+			set.InPlaceUnion(routers)
+		}
+	}
 }
-
-// isFlushed reports whether the router's peers had consumed its output under the key when it gave answer.
-func isFlushed(answer api.ProbeAnswer) bool { return answer.RouteCount == 0 || answer.Quiescent }
 
 // hasKnownSessions reports whether routes under the key can only take sessions that routers report.
 func (e *gateEvaluation) hasKnownSessions() bool {
 	return e.registered != nil && e.query.Router != "" && !e.isWarmingUp && e.evidence.NonReportingCount == 0
 }
 
-// forEachUnverifiedRouter visits, at least once, each router of the gate that has not passed the probe round or is in its unverified set.
-// isActive means that the gate does not skip the router, and that it has answered or been a member during the probe round.
-func (e *gateEvaluation) forEachUnverifiedRouter(indexes []*routerIndex, visit func(v *vertex, isActive bool)) {
-	visitUnlessSkipped := func(v *vertex, isActive bool) { visit(v, isActive && e.getPresence(v) < presenceAbsent) }
-	for _, index := range indexes {
-		for _, group := range index.groups {
-			answers := group.indexAnswers()
-			for _, v := range answers.byWatermark[:answers.countBehind(e.number)] {
-				visitUnlessSkipped(v, true)
-			}
-			for _, listed := range answers.listed[getProbeID(e.query.Probe)] {
-				visitUnlessSkipped(listed.router, true)
-			}
-		}
+// selectAddressedRouters returns the routers of the probe round. It has not skipped those of active, and each of them
+// has answered or been a member during it.
+func (e *gateEvaluation) selectAddressedRouters() (addressed, active *routerSet) {
+	addressed = e.covered.Clone()
+	if unverified := e.registered.probeRoundScope.unverified; unverified != nil {
+		addressed.InPlaceUnion(e.answers.zero.Union(e.answers.dependent).Intersection(unverified))
 	}
+	active = addressed.Clone()
 	for _, owner := range e.listIslands(e.registered.scope) {
 		for _, v := range owner.nonMembers {
-			visitUnlessSkipped(v, v.record.memberSnapshotNumber >= e.registered.snapshotNumber)
+			addressed.Set(v.record.slot)
+			if v.record.memberSnapshotNumber >= e.registered.snapshotNumber {
+				active.Set(v.record.slot)
+			}
 		}
 	}
-	for record := range e.registered.probeRoundScope.unverified {
-		if v := e.byID[record.reporterID]; v != nil && v.getAnswer(e.query.Probe, e.number).RouteCount != unansweredRouteCount {
-			visitUnlessSkipped(v, true)
-		}
-	}
+	return addressed, e.removeAbsentRouters(active)
 }
 
-// mayHaveSentKey reports whether v may have sent the key since the start of the previous probe round.
-func (e *gateEvaluation) mayHaveSentKey(v *vertex, answer api.ProbeAnswer) bool {
-	return !answer.Quiescent || e.registered.probeRoundScope.unverified.containsRouter(v)
+// selectPossibleSenders returns those of routers that may have sent the key since the start of the previous probe round, which must exist.
+func (e *gateEvaluation) selectPossibleSenders(routers *routerSet) *routerSet {
+	return routers.Difference(e.answers.quiescent.Difference(e.registered.probeRoundScope.unverified))
 }
 
 // isLastProbeRound reports whether a probe round without blocking routers leaves no router to wait for.
-func (e *gateEvaluation) isLastProbeRound(indexes []*routerIndex) bool {
+func (e *gateEvaluation) isLastProbeRound() bool {
 	current := e.registered.probeRoundScope
-	isLast := current.unverified != nil
-	if isLast {
-		e.forEachUnverifiedRouter(indexes, func(v *vertex, isActive bool) {
-			if isActive && current.awaited.containsRouter(v) && e.mayHaveSentKey(v, v.getAnswer(e.query.Probe, e.number)) {
-				isLast = false
-			}
-		})
+	if current.unverified == nil {
+		return false
 	}
-	return isLast
+	_, active := e.selectAddressedRouters()
+	if current.awaited != nil {
+		active.InPlaceIntersection(current.awaited)
+	}
+	return e.selectPossibleSenders(active).None()
 }
 
 // deriveProbeRoundScope returns the scope of the probe round that follows previous, whether or not all routers have answered that.
 func (s *snapshot) deriveProbeRoundScope(previous *registeredProbe) probeRoundScope {
 	e := gateEvaluation{snapshot: s, registered: previous, number: previous.number}
 	e.query = api.GateQuery{Router: previous.scope.signer.name, Probe: previous.Probe}
-	indexes := e.appendIndexes(nil, previous.scope)
+	e.addIndexes(e.appendIndexes(nil, previous.scope))
 	if !e.hasKnownSessions() {
 		return probeRoundScope{}
 	}
-	current, next := previous.probeRoundScope, probeRoundScope{routerSet{}, routerSet{}}
-	if current.unverified == nil {
-		next.awaited = nil
+	e.answers = s.collectAnswers(previous.Probe, previous)
+	current := previous.probeRoundScope
+	addressed, active := e.selectAddressedRouters()
+	holders := addressed
+	if current.awaited != nil {
+		holders = addressed.Intersection(current.awaited.Union(e.answers.dependent))
 	}
-	e.forEachUnverifiedRouter(indexes, func(v *vertex, isActive bool) {
-		answer := v.getAnswer(previous.Probe, previous.number)
-		mayHaveSent := e.mayHaveSentKey(v, answer)
-		if next.awaited != nil && !current.awaited.containsRouter(v) && answer.RouteCount <= 0 {
-			if mayHaveSent { // That matters only once a peer may have sent it the key.
-				next.unverified.addRouter(v)
-			}
-			return
+	// The peers of the others had consumed their output under the key when they answered.
+	next := probeRoundScope{unverified: holders.Difference(e.answers.zero.Union(e.answers.quiescent))}
+	if current.unverified == nil {
+		return next
+	}
+	// That any other router may have sent the key matters only once a peer may have sent it the key.
+	next.unverified.InPlaceUnion(e.selectPossibleSenders(addressed.Difference(holders)))
+	next.awaited = holders.Difference(e.answers.zero)
+	for slot := range e.selectPossibleSenders(holders.Intersection(active)).EachSet() {
+		for _, peer := range s.listLinkedSlots(s.bySlot[slot]) {
+			next.awaited.Set(peer)
 		}
-		if answer.RouteCount != 0 {
-			next.awaited.addRouter(v)
-		}
-		if !isFlushed(answer) {
-			next.unverified.addRouter(v)
-		}
-		if mayHaveSent && isActive && next.awaited != nil {
-			s.forEachLinkedRouter(v, next.awaited.addRouter)
-		}
-	})
+	}
 	return next
 }

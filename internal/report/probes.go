@@ -21,8 +21,7 @@ const (
 // addressedProbe is a probe for the routers of one island.
 type addressedProbe struct {
 	api.Probe
-	// number rises with each registration, and whenever a router joins the probe's islands. So a watermark
-	// cannot cover a probe that was not addressed to the router.
+	// number rises with each registration.
 	number   uint64
 	islandID uint64
 }
@@ -43,6 +42,9 @@ type registeredProbe struct {
 	// snapshotNumber is that of the snapshot at startedAt.
 	snapshotNumber  uint64
 	probeRoundScope probeRoundScope
+	// zeros and listed follow the reportIndex.
+	zeros  zeroSets
+	listed listedSets
 }
 
 // probeRegistry holds the active probes.
@@ -54,7 +56,7 @@ type probeRegistry struct {
 	countProbes map[api.Probe]*registeredProbe
 	// probeVersion rises with each change of what caches receive, and provides the numbers of probes.
 	probeVersion uint64
-	// readdressedVersion is the last one in which a probe's islands changed.
+	// readdressedVersion is the last one in which a probe's islands changed, or a router joined them.
 	readdressedVersion uint64
 	// nextExpiryAt is no later than the expiry of any probe.
 	nextExpiryAt time.Time
@@ -100,6 +102,7 @@ func (a *Aggregator) registerProbe(probe api.Probe, covered scope, now time.Time
 	return &registeredProbe{
 		Probe: probe, asn: covered.signer.asn, number: a.probeVersion, scope: covered,
 		islandIDs: listIslandIDs(a.snapshot.listIslands(covered)), startedAt: now, snapshotNumber: a.snapshotCount,
+		listed: a.snapshot.findListedAnswers(probe),
 	}
 }
 
@@ -154,29 +157,33 @@ func (a *Aggregator) registerProbeRound(
 
 // readdressProbes moves the probes to a new snapshot.
 func (a *Aggregator) readdressProbes(current *snapshot) {
+	var joiners routerSet
+	hasChanged := false
 	a.forEachProbe(func(registered *registeredProbe) {
 		registered.scope = current.resolveScope(registered.scope.signer, registered.scope.components)
 		islands := current.listIslands(registered.scope)
-		hasGrown := false
 		for _, owner := range islands {
-			for id, vertices := range owner.origins {
-				if slices.Contains(registered.islandIDs, id) {
-					continue
-				}
-				hasGrown = true
-				for _, v := range vertices {
-					registered.probeRoundScope.addJoiner(v)
+			for id, routers := range owner.origins {
+				if !slices.Contains(registered.islandIDs, id) {
+					registered.probeRoundScope.addJoiners(routers)
+					joiners.InPlaceUnion(routers)
 				}
 			}
 		}
-		if ids := listIslandIDs(islands); hasGrown || !slices.Equal(ids, registered.islandIDs) {
-			a.probeVersion++
-			registered.islandIDs, a.readdressedVersion = ids, a.probeVersion
-		}
-		if hasGrown {
-			registered.number = a.probeVersion
+		if ids := listIslandIDs(islands); !slices.Equal(ids, registered.islandIDs) {
+			registered.islandIDs, hasChanged = ids, true
 		}
 	})
+	if hasChanged || joiners.Any() {
+		a.probeVersion++
+		a.readdressedVersion = a.probeVersion
+	}
+	for slot := range joiners.EachSet() {
+		record := current.bySlot[slot].record
+		record.joinedVersion, record.summary.through = a.probeVersion, 0
+		a.markChanged(record)
+	}
+	a.indexChangedRecords()
 }
 
 // addCountProbes registers or renews the count probes of signer's keys, unless they exceed the limits.

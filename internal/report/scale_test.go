@@ -173,7 +173,7 @@ func TestOneReportEndsTheLongPollsOfManyNetworks(t *testing.T) {
 	})
 }
 
-// BenchmarkProbeRound measures the leader's work for one of four probe rounds a second of every key:
+// BenchmarkProbeRound measures the leader's work for one of two probe rounds a second of every key:
 // a report from each router, and the evidence of each gate.
 func BenchmarkProbeRound(b *testing.B) {
 	for _, size := range []struct{ routerCount, keyCount int }{{600, 1}, {600, 360}, {6000, 1}, {6000, 3600}} {
@@ -196,7 +196,7 @@ func BenchmarkProbeRound(b *testing.B) {
 					report := api.RouterReport{ASN: router.ASN, Router: "r", Sequence: round, Fresh: true, Details: &details[index]}
 					aggregator.addSummarizedReport(report, answerSummary{through: aggregator.probeVersion}, now)
 				}
-				now = now.Add(time.Second / 4)
+				now = now.Add(time.Second / 2)
 			}
 			sendReports()
 			for b.Loop() {

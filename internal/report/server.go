@@ -15,7 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-// Above maxEagerWaiterCount long-polls, the scheduled gates are checked once per waiterCheckDelay.
+// Above maxEagerWaiterCount networks with long-polls, the scheduled gates are checked once per waiterCheckDelay.
 const (
 	maxEagerWaiterCount = 16
 	waiterCheckDelay    = 20 * time.Millisecond
@@ -50,7 +50,8 @@ type Server struct {
 	// exemptions have times on the wall clock.
 	exemptions []Exemption
 	requests   map[uint32]*sequenceFilter
-	waiters    map[*gateWaiter]struct{}
+	// waiters holds those of each network that has any, oldest first.
+	waiters map[uint32][]*gateWaiter
 	// isCheckScheduled means that the timer of notifyGateWaiters is running.
 	isCheckScheduled bool
 	// checkedCounts holds the Aggregator.refreshCount of the last check of the emergencies' waiters, and of all.
@@ -95,7 +96,7 @@ func NewServer(cycle time.Duration) *Server {
 		cycle:       cycle,
 		clock:       serviceClock{lastCall: time.Now(), now: time.Now().Round(0)},
 		requests:    map[uint32]*sequenceFilter{},
-		waiters:     map[*gateWaiter]struct{}{},
+		waiters:     map[uint32][]*gateWaiter{},
 		pollers:     map[*probePoller]struct{}{},
 		emergencies: newEmergencySignal(),
 	}
@@ -124,10 +125,9 @@ func (s *Server) Suspend() {
 }
 
 func (s *Server) releaseWaiters() {
-	for waiter := range s.waiters {
-		close(waiter.done)
+	for asn := range s.waiters {
+		s.removeWaiters(asn, func(*gateWaiter) bool { return true })
 	}
-	clear(s.waiters)
 	s.emergencies.endPauses()
 	s.releasePollers(func(*probePoller) bool { return true })
 }
@@ -330,11 +330,11 @@ func (s *Server) releaseOpenWaiters(now time.Time, includesScheduled bool) {
 	}
 	if len(s.waiters) > 0 && *checkedCount != s.aggregator.refreshSnapshot(now).refreshCount {
 		*checkedCount = s.aggregator.refreshCount
-		for waiter := range s.waiters {
-			if (includesScheduled || waiter.hasEmergency) && s.hasOpenGate(waiter, now) {
-				close(waiter.done)
-				delete(s.waiters, waiter)
-			}
+		isOpen := func(waiter *gateWaiter) bool {
+			return (includesScheduled || waiter.hasEmergency) && s.hasOpenGate(waiter, now)
+		}
+		for asn := range s.waiters {
+			s.removeWaiters(asn, isOpen)
 		}
 	}
 	s.refreshProbes(now)
@@ -394,7 +394,7 @@ func (s *Server) buildGateResponse(ctx context.Context, waiter *gateWaiter) (res
 		s.refreshProbes(now)
 	}
 	err = s.useAggregatorAs(caller.asn, func(now time.Time) {
-		delete(s.waiters, waiter)
+		s.removeWaiters(caller.asn, func(other *gateWaiter) bool { return other == waiter })
 		response.Epoch = s.epoch
 		response.ProbeCount = s.aggregator.probeCount
 		response.Disconnected = s.aggregator.listDisconnected(caller.asn, now)
@@ -410,20 +410,28 @@ func (s *Server) buildGateResponse(ctx context.Context, waiter *gateWaiter) (res
 	return response, err
 }
 
-// addWaiter answers an earlier long-poll of the same network if that has too many.
+// addWaiter answers the oldest long-poll of the same network if that has too many.
 func (s *Server) addWaiter(added *gateWaiter) {
-	count := 1
-	for waiter := range s.waiters {
-		if waiter.requester.asn != added.requester.asn {
-			continue
-		}
-		count++
-		if count > maxWaitersPerNetwork {
-			close(waiter.done)
-			delete(s.waiters, waiter)
-		}
+	asn := added.requester.asn
+	if waiters := s.waiters[asn]; len(waiters) == maxWaitersPerNetwork {
+		oldest := waiters[0]
+		s.removeWaiters(asn, func(waiter *gateWaiter) bool { return waiter == oldest })
 	}
-	s.waiters[added] = struct{}{}
+	s.waiters[asn] = append(s.waiters[asn], added)
+}
+
+// removeWaiters ends the long-polls of network asn that isEnded accepts.
+func (s *Server) removeWaiters(asn uint32, isEnded func(*gateWaiter) bool) {
+	s.waiters[asn] = slices.DeleteFunc(s.waiters[asn], func(waiter *gateWaiter) bool {
+		isRemoved := isEnded(waiter)
+		if isRemoved {
+			close(waiter.done)
+		}
+		return isRemoved
+	})
+	if len(s.waiters[asn]) == 0 {
+		delete(s.waiters, asn)
+	}
 }
 
 func (s *Server) newRequester(asn uint32) requester {
@@ -436,13 +444,10 @@ func (s *Server) newRequester(asn uint32) requester {
 
 // releaseSupersededWaiters answers, without evidence, the earlier long-polls of the process that has sent request.
 func (s *Server) releaseSupersededWaiters(asn uint32, request *GateRequest) {
-	for waiter := range s.waiters {
-		if waiter.requester.asn == asn && waiter.request.Incarnation == request.Incarnation && waiter.request.Sequence < request.Sequence {
-			waiter.isSuperseded = true
-			close(waiter.done)
-			delete(s.waiters, waiter)
-		}
-	}
+	s.removeWaiters(asn, func(waiter *gateWaiter) bool {
+		waiter.isSuperseded = waiter.request.Incarnation == request.Incarnation && waiter.request.Sequence < request.Sequence
+		return waiter.isSuperseded
+	})
 }
 
 func (s *Server) registerRequest(asn uint32, request *GateRequest, now, expiresAt time.Time) {

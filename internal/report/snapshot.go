@@ -4,16 +4,17 @@ import (
 	"cmp"
 	"slices"
 	"time"
+	"unique"
+
+	"pathseal.example/pathseal/internal/model"
 )
 
 const (
-	// The time between two topologies is at least this much per router, and that between two refreshes of the reports this much
-	// per router and per listed answer. That keeps the share of a core of each near a tenth.
-	topologyIntervalPerRouter = 25 * time.Microsecond
-	refreshIntervalPerRouter  = 5 * time.Microsecond
-	refreshIntervalPerAnswer  = 500 * time.Nanosecond
-	// zerosPerAnswer is how many of answerSummary.zeros cost as much as one listed answer.
-	zerosPerAnswer = 16
+	// The time between two topologies is at least this much per router, and that between two refreshes of the reports this much per
+	// router and per router of each evaluated gate. That keeps the share of a core of each near a tenth.
+	topologyIntervalPerRouter  = 25 * time.Microsecond
+	refreshIntervalPerRouter   = time.Microsecond
+	refreshIntervalPerGateSlot = 15 * time.Nanosecond
 	// maxSnapshotAge bounds how late a snapshot shows a timeout.
 	maxSnapshotAge = time.Second
 	// maxWarmUpTime is how long a new leader waits for the reports of routers outside the island, which may link themselves to it.
@@ -35,12 +36,11 @@ type island struct {
 	// hiding holds the vertices because of which the extent is unknown.
 	hiding           []*vertex
 	members, dormant *routerIndex
-	// degraded holds the awaitable routers without a role whose last report lists degraded networks.
-	degraded []*vertex
-	// nonMembers holds the enrolled vertices without roleMember.
-	nonMembers []*vertex
+	// withoutRole holds the awaitable vertices with roleNone, and nonMembers the enrolled ones without roleMember.
+	withoutRole routerSet
+	nonMembers  []*vertex
 	// origins holds its vertices by the ID that their island had in the previous snapshot. federationID stands for a new router.
-	origins map[uint64][]*vertex
+	origins map[uint64]*routerSet
 }
 
 // snapshot is the state of the routers at one moment. Evidence from an earlier snapshot is as safe as a delayed response.
@@ -55,8 +55,17 @@ type snapshot struct {
 	successors map[*component][]*component
 	// signerIndexes caches the results of indexSigner.
 	signerIndexes map[signerIndexKey]*routerIndex
-	// nextRefreshAt is the earliest time of the next refreshReports.
-	nextRefreshAt time.Time
+	// bySlot and ranks, which order the routers by ID, have an element for each slot.
+	bySlot    []*vertex
+	ranks     []int32
+	presences [presenceCount]routerSet
+	// refreshedAt is the time of the last refreshReports, and evaluationCount counts the gates evaluated since.
+	refreshedAt     time.Time
+	evaluationCount int
+	// degradedGroups and stalledSlots, with saturated, are nil until their first use after that.
+	degradedGroups map[unique.Handle[string]]*degradedGroup
+	stalledSlots   map[model.KeyID][]uint
+	saturated      routerSet
 }
 
 // isSnapshotOutdated also holds while the snapshot awaits a report that a timeout will replace.
@@ -68,11 +77,15 @@ func (a *Aggregator) isSnapshotOutdated() bool {
 func (a *Aggregator) refreshSnapshot(now time.Time) *snapshot {
 	previous := a.snapshot
 	if previous != nil {
+		perRouter := refreshIntervalPerRouter + time.Duration(previous.evaluationCount)*refreshIntervalPerGateSlot
+		if now.Sub(previous.refreshedAt) < limitInterval(time.Duration(len(previous.vertices))*perRouter) {
+			return previous
+		}
 		age := now.Sub(previous.now)
 		isDue := a.isTopologyOutdated || !now.Before(previous.expiresAt)
 		if !isDue || age < limitInterval(time.Duration(len(previous.vertices))*topologyIntervalPerRouter) {
 			// An answer is valid only together with the sessions of its report.
-			if a.areReportsOutdated && !a.isTopologyOutdated && !now.Before(previous.nextRefreshAt) {
+			if a.areReportsOutdated && !a.isTopologyOutdated {
 				previous.refreshReports(now)
 			}
 			return previous
@@ -94,24 +107,11 @@ func limitInterval(interval time.Duration) time.Duration {
 	return min(interval.Truncate(time.Millisecond), maxSnapshotAge)
 }
 
-// refreshReports takes over the latest reports, which have not changed the topology, and discards the indexes.
+// refreshReports takes over the latest reports, which have not changed the topology.
 func (s *snapshot) refreshReports(now time.Time) {
-	var interval time.Duration
-	s.allIslands = &island{vertices: s.federation.vertices, hiding: s.unknownExtent.hiding}
-	for _, v := range s.federation.vertices {
-		owner := v.component.island
-		if v == owner.vertices[0] {
-			owner.members, owner.dormant, owner.degraded = nil, nil, nil
-		}
-		v.routerState = v.record.routerState
-		if v.role == roleNone && v.isAwaitable() && len(v.report.DegradedASNs) > 0 {
-			owner.degraded, s.allIslands.degraded = append(owner.degraded, v), append(s.allIslands.degraded, v)
-		}
-		interval += refreshIntervalPerRouter + time.Duration(len(v.report.Answers)+len(v.summary.zeros)/zerosPerAnswer)*refreshIntervalPerAnswer
-	}
-	s.federation.members = nil
-	clear(s.signerIndexes)
-	s.nextRefreshAt, s.areReportsOutdated = now.Add(limitInterval(interval)), false
+	s.indexChangedRecords()
+	s.degradedGroups, s.stalledSlots = nil, nil
+	s.refreshedAt, s.evaluationCount, s.areReportsOutdated = now, 0, false
 	s.refreshCount++
 }
 
@@ -119,10 +119,13 @@ func newSnapshot(t *topology) *snapshot {
 	s := &snapshot{
 		topology: t, federation: &island{id: federationID}, unknownExtent: &island{id: unknownExtentID},
 		signerIndexes: map[signerIndexKey]*routerIndex{},
+		bySlot:        make([]*vertex, len(t.reports.positions)), ranks: make([]int32, len(t.reports.positions)),
 	}
 	isLeaderNew := t.now.Sub(t.startedAt) < min(maxWarmUpTime, missedHeartbeatCount*t.cycle.PollInterval())
 	for index := range t.vertices {
 		v := &t.vertices[index]
+		s.bySlot[v.record.slot], s.ranks[v.record.slot] = v, int32(index)
+		s.presences[s.getPresence(v)].Set(v.record.slot)
 		root := findRoot(v, getComponentParent)
 		if root.component == nil {
 			root.component = &component{}
@@ -136,6 +139,7 @@ func newSnapshot(t *topology) *snapshot {
 		s.federation.vertices = append(s.federation.vertices, v)
 		s.isWarmingUp = s.isWarmingUp || isLeaderNew && v.isAwaitable() && !v.hasReported
 	}
+	s.allIslands = &island{vertices: s.federation.vertices, hiding: s.unknownExtent.hiding}
 	for _, v := range s.federation.vertices {
 		if v.component.island == nil {
 			v.component.island = &island{id: v.record.reporterID}
@@ -147,6 +151,10 @@ func newSnapshot(t *topology) *snapshot {
 			v.record.memberSnapshotNumber = t.snapshotCount
 		} else if v.record.isEnrolled {
 			owner.nonMembers = append(owner.nonMembers, v)
+		}
+		if v.role == roleNone && v.isAwaitable() {
+			owner.withoutRole.Set(v.record.slot)
+			s.allIslands.withoutRole.Set(v.record.slot)
 		}
 	}
 	return s
@@ -166,9 +174,12 @@ func (s *snapshot) traceOrigins(previous *snapshot) {
 			}
 		}
 		if owner.origins == nil {
-			owner.origins = map[uint64][]*vertex{}
+			owner.origins = map[uint64]*routerSet{}
 		}
-		owner.origins[originID] = append(owner.origins[originID], v)
+		if owner.origins[originID] == nil {
+			owner.origins[originID] = &routerSet{}
+		}
+		owner.origins[originID].Set(v.record.slot)
 	}
 }
 

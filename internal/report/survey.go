@@ -105,12 +105,8 @@ func (a *Aggregator) collectSurvey(caller requester, request *SurveyRequest, now
 	meanRate := a.computeMeanRate()
 	survey.IsRateMeasured = meanRate > 0
 	for _, index := range e.appendIndexes(nil, e.resolveScope(routerID{caller.asn, request.Router}, nil)) {
-		for _, group := range index.groups {
-			for _, v := range group.byPosition {
-				if !v.isExempt {
-					e.surveyRouter(&survey, v, request.listProbes(), cmp.Or(meanRate, defaultRoutesPerSecond))
-				}
-			}
+		for slot := range index.routers.Difference(&e.presences[presenceExempt]).EachSet() {
+			e.surveyRouter(&survey, e.bySlot[slot], request.listProbes(), cmp.Or(meanRate, defaultRoutesPerSecond))
 		}
 	}
 	return survey

@@ -47,6 +47,8 @@ type vertex struct {
 	role                 role
 	// claimants holds the reporting routers that list a session with it which it does not list.
 	claimants []*vertex
+	// linkedSlots caches the result of listLinkedSlots.
+	linkedSlots []uint
 	// cluster is nil for a responsive router.
 	cluster   *cluster
 	component *component
@@ -152,16 +154,20 @@ func (t *topology) forEachPeer(v *vertex, state sessionState, visit func(peer *v
 	}
 }
 
-// forEachLinkedRouter visits the routers with which v has or recently had a session, by the report of either.
-func (t *topology) forEachLinkedRouter(v *vertex, visit func(*vertex)) {
+// listLinkedSlots returns the routers with which v has or recently had a session, by the report of either.
+func (t *topology) listLinkedSlots(v *vertex) []uint {
+	if v.linkedSlots != nil {
+		return v.linkedSlots
+	}
 	for index := range v.sessions {
 		if peer := t.byID[v.sessions[index].peerID]; peer != nil {
-			visit(peer)
+			v.linkedSlots = append(v.linkedSlots, peer.record.slot)
 		}
 	}
 	for _, peer := range v.claimants {
-		visit(peer)
+		v.linkedSlots = append(v.linkedSlots, peer.record.slot)
 	}
+	return v.linkedSlots
 }
 
 // checkLiveness tells a timeout from a closed connection. The latter says nothing of the routers behind it, which report for

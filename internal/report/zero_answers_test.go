@@ -1,7 +1,6 @@
 package report
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -75,7 +75,7 @@ func (f *ringFederation) sendAnswers(getAnswer answerFunc, isSummarized bool) {
 		}
 		var summary answerSummary
 		if isSummarized {
-			summary, report.Answers = list.summarizeAnswers(normalizeAnswers(report.Answers))
+			summary, report.Answers = list.summarizeAnswers(sortedset.From(report.Answers, compareByKey))
 		}
 		f.addSummarizedReport(report, summary, f.now)
 	}
@@ -141,22 +141,33 @@ func FuzzZeroAnswers(f *testing.F) {
 	})
 }
 
-// BenchmarkOrderEvidence measures the leader's work for a snapshot of an order in the continental preset's largest island:
-// one check of each gate, and the evidence of each. A router has drained a random share of the keys.
+// BenchmarkOrderEvidence measures the leader's work for three probe rounds of an order in the continental preset's largest island.
+// Each takes stepCount reports of every router, and after each the leader checks every gate and collects its evidence.
 func BenchmarkOrderEvidence(b *testing.B) {
-	const count = 3134
-	for _, percent := range []int{10, 50, 90} {
-		b.Run(fmt.Sprintf("drained=%d%%", percent), func(b *testing.B) {
-			f, random := newRingFederation(count, count), rand.New(rand.NewPCG(1, 1))
-			f.sendAnswers(func(int, int) (int, bool) { return min(1, random.IntN(100)/percent), false }, true)
-			for b.Loop() {
-				f.refreshSnapshot(f.now).refreshReports(f.now)
-				for _, gate := range f.gates {
-					f.collectEvidence(requester{asn: gate.Probe.Key.ASN}, gate, 0, f.now)
-					f.EvaluateGate(gate.Probe.Key.ASN, gate, f.now)
+	const count, stepCount = 3134, 4
+	for b.Loop() {
+		f := newRingFederation(count, count)
+		for step := range 3 * stepCount {
+			b.StopTimer()
+			f.sendAnswers(func(router, gate int) (int, bool) {
+				switch round := step / stepCount; {
+				case round < 2 && router%2 == 0 && gate%2 == 0:
+					return 1, false
+				case (router*31+gate*17)%stepCount > step%stepCount:
+					return unansweredRouteCount, false
+				default:
+					return 0, round > 0
 				}
+			}, true)
+			b.StartTimer()
+			for _, gate := range f.gates {
+				f.collectEvidence(requester{asn: gate.Probe.Key.ASN}, gate, 0, f.now)
+				f.EvaluateGate(gate.Probe.Key.ASN, gate, f.now)
 			}
-		})
+			if step%stepCount == stepCount-1 {
+				f.startNextProbeRound()
+			}
+		}
 	}
 }
 

@@ -163,6 +163,16 @@ func New[T any](items []T, compare func(T, T) int) []T {
 	return slices.CompactFunc(set, func(x, y T) bool { return compare(x, y) == 0 })
 }
 
+// From is New, but returns items itself if that is such a set.
+func From[T any](items []T, compare func(T, T) int) []T {
+	for index := 1; index < len(items); index++ {
+		if compare(items[index-1], items[index]) >= 0 {
+			return New(items, compare)
+		}
+	}
+	return items
+}
+
 // Union returns a new set of the items that are in x or in y.
 func Union[T any](x, y []T, compare func(T, T) int) []T {
 	return AppendUnion(make([]T, 0, max(len(x), len(y))), x, y, compare)
