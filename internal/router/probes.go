@@ -1,12 +1,14 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/drain"
 )
@@ -18,14 +20,15 @@ type probeResponder struct {
 	progress drain.Progress
 	// probes holds the members of emergencyProbes and scheduledProbes.
 	probes, emergencyProbes, scheduledProbes []api.Probe
-	// emergencyAnswers and otherAnswers are those of the latest report.
-	emergencyAnswers, otherAnswers []api.ProbeAnswer
+	// These are the answers of the latest report. They are immutable.
+	emergencyAnswers, scheduledAnswers, countAnswers []api.ProbeAnswer
 }
 
 // answerProbes reports a changed verdict at once, and changed counts at the progress interval. During the
 // pause that follows each pass over all probes, it answers only those of emergencies.
 func (r *router) answerProbes(ctx context.Context) error {
-	p := &probeResponder{router: r, tracker: drain.NewTracker(probedRouter{r, clock.Now()}, r.cycle, r.signals.drain)}
+	probed := &probedRouter{router: r, startedAt: clock.Now(), drainedKeys: map[model.KeyID]drainedKey{}}
+	p := &probeResponder{router: r, tracker: drain.NewTracker(probed, r.cycle, r.signals.drain)}
 	defer p.tracker.WaitForBarriers()
 	var progressTimer, pauseTimer <-chan time.Time
 	var isPassDue, isProgressDue bool
@@ -71,19 +74,41 @@ func (p *probeResponder) setProbes(probes []api.Probe) {
 	p.emergencyProbes, p.scheduledProbes = drain.SplitProbes(probes)
 	p.router.orderResigns(probes)
 	// The end of a probe round needs no report of its own, so each probe round costs one.
-	rounds := map[uint64]bool{}
-	for _, probe := range slices.Concat(probes, p.router.viewClient.ListCountProbes()) {
-		rounds[probe.ProbeRound] = true
+	p.emergencyAnswers = selectCurrentAnswers(p.emergencyAnswers, probes)
+	p.scheduledAnswers = selectCurrentAnswers(p.scheduledAnswers, probes)
+	p.countAnswers = selectCurrentAnswers(p.countAnswers, p.router.viewClient.ListCountProbes())
+	p.router.report.setAnswers(p.listAnswers())
+}
+
+// selectCurrentAnswers returns the answers to probes, in the order of rtr.CompareProbes that both have. It does not modify answers.
+func selectCurrentAnswers(answers []api.ProbeAnswer, probes []api.Probe) (current []api.ProbeAnswer) {
+	current = answers[:0:0]
+	for index := range answers {
+		answer := &answers[index]
+		for len(probes) > 0 && cmp.Or(probes[0].Key.Compare(answer.Key), cmp.Compare(probes[0].ProbeRound, answer.ProbeRound)) < 0 {
+			probes = probes[1:]
+		}
+		switch {
+		case len(probes) == 0 || probes[0].ProbeRound != answer.ProbeRound || probes[0].Key != answer.Key:
+		case len(current) == index:
+			current = answers[: index+1 : index+1]
+		default:
+			current = append(slices.Grow(current, len(answers)-index), *answer)
+		}
 	}
-	hasEnded := func(answer api.ProbeAnswer) bool { return !rounds[answer.ProbeRound] }
-	p.emergencyAnswers = slices.DeleteFunc(slices.Clone(p.emergencyAnswers), hasEnded)
-	p.otherAnswers = slices.DeleteFunc(slices.Clone(p.otherAnswers), hasEnded)
-	p.router.report.setAnswers(slices.Concat(p.otherAnswers, p.emergencyAnswers))
+	return current
+}
+
+func (p *probeResponder) listAnswers() []api.ProbeAnswer {
+	if len(p.emergencyAnswers)+len(p.countAnswers) == 0 {
+		return p.scheduledAnswers
+	}
+	return slices.Concat(p.scheduledAnswers, p.countAnswers, p.emergencyAnswers)
 }
 
 func (p *probeResponder) isIdle() bool {
 	probeCount := len(p.probes) + len(p.router.viewClient.ListCountProbes())
-	return probeCount+len(p.emergencyAnswers)+len(p.otherAnswers) == 0 && p.tracker.IsIdle()
+	return probeCount+len(p.emergencyAnswers)+len(p.scheduledAnswers)+len(p.countAnswers) == 0 && p.tracker.IsIdle()
 }
 
 func (p *probeResponder) answerEmergencies(ctx context.Context) {
@@ -92,7 +117,8 @@ func (p *probeResponder) answerEmergencies(ctx context.Context) {
 	}
 	answers := p.tracker.AnswerProbes(ctx, p.emergencyProbes, time.Now())
 	if !drain.HaveSameVerdicts(answers, p.emergencyAnswers) {
-		p.reportAnswers(answers, p.otherAnswers)
+		p.emergencyAnswers = answers
+		p.reportAnswers()
 	}
 }
 
@@ -104,24 +130,22 @@ func (p *probeResponder) answerAll(ctx context.Context, isProgressDue bool) {
 	}
 	answers := p.tracker.AnswerProbes(ctx, p.scheduledProbes, time.Now())
 	p.progress.SampleAnswers(p.probes, append(slices.Clip(answers), emergencyAnswers...), time.Now())
-	answers = append(answers, p.tracker.AnswerCountProbes(ctx, r.viewClient.ListCountProbes(), r.countUsableRoutes)...)
-	hasProgressed := false
+	countAnswers := p.tracker.AnswerCountProbes(ctx, r.viewClient.ListCountProbes(), r.countUsableRoutes)
+	areSame, hasProgressed := drain.HaveSameVerdicts, false
 	if isProgressDue {
 		previous := describeProgress(&p.progress)
 		p.progress.SampleOutput(r.listOutputs(), p.probes)
-		hasProgressed = !slices.Equal(emergencyAnswers, p.emergencyAnswers) || !slices.Equal(answers, p.otherAnswers) ||
-			!reflect.DeepEqual(describeProgress(&p.progress), previous)
+		areSame, hasProgressed = slices.Equal, !reflect.DeepEqual(describeProgress(&p.progress), previous)
 	}
-	if hasProgressed || !drain.HaveSameVerdicts(emergencyAnswers, p.emergencyAnswers) || !drain.HaveSameVerdicts(answers, p.otherAnswers) {
-		p.reportAnswers(emergencyAnswers, answers)
+	if hasProgressed || !areSame(emergencyAnswers, p.emergencyAnswers) || !areSame(answers, p.scheduledAnswers) ||
+		!areSame(countAnswers, p.countAnswers) {
+		p.emergencyAnswers, p.scheduledAnswers, p.countAnswers = emergencyAnswers, answers, countAnswers
+		p.reportAnswers()
 	}
 }
 
-func (p *probeResponder) reportAnswers(emergencyAnswers, otherAnswers []api.ProbeAnswer) {
-	p.emergencyAnswers = emergencyAnswers
-	p.otherAnswers = otherAnswers
+func (p *probeResponder) reportAnswers() {
 	p.router.updateReport(func(report *api.RouterReport) {
-		report.Answers = append(slices.Clip(otherAnswers), emergencyAnswers...)
-		report.Details = describeProgress(&p.progress)
+		report.Answers, report.Details = p.listAnswers(), describeProgress(&p.progress)
 	})
 }

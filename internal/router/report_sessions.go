@@ -113,7 +113,7 @@ func (r *router) addSessions(details *api.RouterDetails, offeredAt time.Duration
 }
 
 // MayHaveLostSession implements drain.Router.
-func (r probedRouter) MayHaveLostSession() bool {
+func (r *probedRouter) MayHaveLostSession() bool {
 	return r.hasRunBefore && r.isLingering(r.startedAt) || slices.ContainsFunc(r.peers.listPeers(), func(p *peer) bool {
 		ended := p.sessions.Load().lastBGPsec
 		return ended != nil && r.isLingering(ended.endedAt)

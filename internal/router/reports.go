@@ -75,16 +75,17 @@ func (r *router) countUsableRoutes(id model.KeyID) (routeCount int) {
 	return routeCount
 }
 
+// orderResigns takes probes that are sorted by key.
 func (r *router) orderResigns(probes []api.Probe) {
 	var asns []uint32
-	var keys []model.KeyID
+	keys := make([]model.KeyID, 0, len(probes))
 	for _, probe := range probes {
 		keys = append(keys, probe.Key)
 		if probe.Emergency {
 			asns = append(asns, probe.Key.ASN)
 		}
 	}
-	r.egress.SetRetiringKeys(keys)
+	r.egress.SetRetiringKeys(slices.Compact(keys))
 	r.egress.PrioritizeASNs(asns)
 	if len(asns) > 0 && !slices.ContainsFunc(probes, func(probe api.Probe) bool { return probe.Emergency && probe.PreviousProbeRound == 0 }) {
 		r.egress.EndIdlePause()
@@ -96,14 +97,25 @@ type probedRouter struct {
 	*router
 	// startedAt is a value of clock.Now.
 	startedAt time.Duration
+	// drainedKeys holds the last usage of other networks' keys under which no route was left, queued or unconsumed.
+	// None can be sent before another is stored, so the sessions need not be read again until then.
+	drainedKeys map[model.KeyID]drainedKey
+	usages      []drain.Usage
 }
 
-func (r probedRouter) PinKeys(ids []model.KeyID) { r.updateKeys(ids, (*rib.Tx).PinKey) }
+type drainedKey struct{ probeRound, storeCount, sendRound uint64 }
 
-func (r probedRouter) UnpinKeys(ids []model.KeyID) { r.updateKeys(ids, (*rib.Tx).UnpinKey) }
+func (r *probedRouter) PinKeys(ids []model.KeyID) { r.updateKeys(ids, (*rib.Tx).PinKey) }
+
+func (r *probedRouter) UnpinKeys(ids []model.KeyID) {
+	r.updateKeys(ids, (*rib.Tx).UnpinKey)
+	if len(ids) > 0 {
+		r.drainedKeys, r.usages = map[model.KeyID]drainedKey{}, nil
+	}
+}
 
 // updateKeys uses one transaction, because each waits for the others of a storm.
-func (r probedRouter) updateKeys(ids []model.KeyID, update func(*rib.Tx, model.KeyID)) {
+func (r *probedRouter) updateKeys(ids []model.KeyID, update func(*rib.Tx, model.KeyID)) {
 	if len(ids) == 0 {
 		return
 	}
@@ -115,32 +127,51 @@ func (r probedRouter) updateKeys(ids []model.KeyID, update func(*rib.Tx, model.K
 }
 
 // GetUsages counts a key that the router may still sign with, or any key of a closed table, as in use.
-func (r probedRouter) GetUsages(probes []api.Probe) []drain.Usage {
-	usages := slices.Repeat([]drain.Usage{{RouteCount: 1}}, len(probes))
+func (r *probedRouter) GetUsages(probes []api.Probe) []drain.Usage {
+	r.usages = slices.Grow(r.usages[:0], len(probes))
 	r.table.Read(func(tx *rib.ReadTx) {
-		for index, probe := range probes {
-			stored := tx.GetKeyUsage(probe.Key)
-			for _, p := range r.findSkippedPeers(probe) {
-				skipped := tx.GetSourceKeyUsage(p.receiver.Source(), probe.Key)
-				stored.UsableCount, stored.StoreCount = stored.UsableCount-skipped.UsableCount, stored.StoreCount-skipped.StoreCount
-			}
-			usages[index] = drain.Usage{RouteCount: int(stored.UsableCount), StoreCount: stored.StoreCount}
-			usages[index].HasPendingRoutes = stored.PendingCount > 0
-			switch {
-			case probe.Key.ASN != r.config.ASN:
-			case r.signing.signer.HoldsKey(probe.Key.SKI):
-				usages[index].RouteCount++
-			default:
-				usages[index].RouteCount += r.egress.CountQueuedUnder(tx, probe.Key.SKI)
-			}
-			usages[index].SendRound, usages[index].HasUnconsumedOutput = r.egress.CheckKeyOutput(tx, probe.Key)
-			usages[index].HasQueuedResigns = usages[index].RouteCount == 0 && r.egress.HasQueuedResigns(tx, probe)
+		for _, probe := range probes {
+			r.usages = append(r.usages, r.getUsage(tx, probe))
 		}
 	})
-	return usages
+	for len(r.usages) < len(probes) {
+		r.usages = append(r.usages, drain.Usage{RouteCount: 1})
+	}
+	return r.usages
 }
 
-func (r probedRouter) ListSessions() (sessions []drain.Session) {
+func (r *probedRouter) getUsage(tx *rib.ReadTx, probe api.Probe) drain.Usage {
+	stored := tx.GetKeyUsage(probe.Key)
+	isUnused := stored.UsableCount == 0 && probe.Key.ASN != r.config.ASN
+	for _, p := range r.findSkippedPeers(probe) {
+		skipped := tx.GetSourceKeyUsage(p.receiver.Source(), probe.Key)
+		stored.UsableCount, stored.StoreCount, isUnused = stored.UsableCount-skipped.UsableCount, stored.StoreCount-skipped.StoreCount, false
+	}
+	usage := drain.Usage{RouteCount: int(stored.UsableCount), StoreCount: stored.StoreCount, HasPendingRoutes: stored.PendingCount > 0}
+	switch {
+	case isUnused:
+		if drained := r.drainedKeys[probe.Key]; drained.probeRound == probe.ProbeRound && drained.storeCount == stored.StoreCount {
+			usage.SendRound = drained.sendRound
+			return usage
+		}
+	case probe.Key.ASN != r.config.ASN:
+	case r.signing.signer.HoldsKey(probe.Key.SKI):
+		usage.RouteCount++
+	default:
+		usage.RouteCount += r.egress.CountQueuedUnder(tx, probe.Key.SKI)
+	}
+	if usage.RouteCount > 0 && probe.PreviousProbeRound == 0 {
+		return usage
+	}
+	usage.SendRound, usage.HasUnconsumedOutput = r.egress.CheckKeyOutput(tx, probe.Key)
+	usage.HasQueuedResigns = usage.RouteCount == 0 && r.egress.HasQueuedResigns(tx, probe)
+	if isUnused && !usage.HasUnconsumedOutput && !usage.HasQueuedResigns {
+		r.drainedKeys[probe.Key] = drainedKey{probe.ProbeRound, usage.StoreCount, usage.SendRound}
+	}
+	return usage
+}
+
+func (r *probedRouter) ListSessions() (sessions []drain.Session) {
 	for _, current := range r.peers.listBGPsecLinks() {
 		sessions = append(sessions, probedSession{current.sender, current})
 	}

@@ -164,8 +164,10 @@ func (s *supervisor) chooseThreadCount(node *inventory.Node) int {
 	switch node.Role {
 	case identity.RoleRouter:
 		threadCount = min(hostThreadBudget/s.hostRouterCount, s.inventory.PrefixCount/prefixesPerThread)
-	case identity.RoleRepo, identity.RoleHostedCA:
-		threadCount = min(len(s.inventory.Nodes)/100, 8)
+	case identity.RoleRepo, identity.RoleHostedCA, identity.RoleCache:
+		if node.Role != identity.RoleCache || node.ASN == identity.FederationASN { // Those serve every member.
+			threadCount = min(len(s.inventory.Nodes)/100, 8)
+		}
 	}
 	return min(max(threadCount, 2), runtime.GOMAXPROCS(0))
 }

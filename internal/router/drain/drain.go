@@ -21,12 +21,8 @@ import (
 // but caches may list different probe rounds for a while.
 const maxRememberedProbeRounds = 8
 
-// Parameters of ComputePause.
-const (
-	pausePerProbe        = 200 * time.Microsecond
-	pausePerSquaredProbe = time.Microsecond
-	maxPause             = 2 * time.Second
-)
+// pausePerProbe makes ComputePause about a hundred times as long as a pass.
+const pausePerProbe = 100 * time.Microsecond
 
 // maxEmergencyProbeCount bounds the probes that are answered without a pause, because any member can declare emergencies.
 const maxEmergencyProbeCount = 16
@@ -55,7 +51,7 @@ type Router interface {
 	// PinKeys keeps the keys' StoreCount monotonic until UnpinKeys.
 	PinKeys([]model.KeyID)
 	UnpinKeys([]model.KeyID)
-	// GetUsages returns the usage of each probe's key.
+	// GetUsages returns the usage of each probe's key, which is valid until the next call. In a first probe round, a RouteCount suffices.
 	GetUsages([]api.Probe) []Usage
 	// ListSessions returns the sessions that carry BGPsec in either direction.
 	ListSessions() []Session
@@ -70,13 +66,14 @@ type probeRoundState struct {
 	zeroRound, storeCount uint64
 	// isInputConsumed means that input barriers started in zeroRound or later have passed.
 	isInputConsumed bool
-	// firstActivity is that at the first answer which was zero or quiescent, or nil.
-	firstActivity *activity
+	// firstActivity is that at the first answer which was zero or quiescent, if isFlushed.
+	isFlushed     bool
+	firstActivity activity
 }
 
 type keyState struct {
 	lastProbedAt time.Time
-	rounds       []*probeRoundState
+	rounds       []probeRoundState
 	// dequeuedRound is the round since which no re-sign of the routes up to sendRound has been queued, or 0.
 	dequeuedRound, sendRound uint64
 	// areResignsConsumed means that output barriers started in dequeuedRound or later have passed.
@@ -85,8 +82,10 @@ type keyState struct {
 }
 
 func (k *keyState) findProbeRound(round uint64) *probeRoundState {
-	if index := slices.IndexFunc(k.rounds, func(state *probeRoundState) bool { return state.round == round }); index >= 0 {
-		return k.rounds[index]
+	for index := len(k.rounds) - 1; index >= 0; index-- {
+		if k.rounds[index].round == round {
+			return &k.rounds[index]
+		}
 	}
 	return nil
 }
@@ -117,31 +116,30 @@ func (t *Tracker) WaitForBarriers() { t.barriers.group.Wait() }
 // AnswerProbes returns the answers that are ready, and starts the barriers that the others need.
 // It does not block, so a stalled session delays only the keys that it was sent.
 func (t *Tracker) AnswerProbes(ctx context.Context, probes []api.Probe, now time.Time) (answers []api.ProbeAnswer) {
-	t.trackKeys(probes, now)
+	keys := t.trackKeys(probes, now)
 	// Every usage is read before any barrier of this round starts.
 	usages := t.router.GetUsages(probes)
 	t.barriers.beginRound(t.router.ListSessions())
 	answers = slices.Grow(answers, len(probes))
 	for index, probe := range probes {
-		if answer, isReady := t.answerProbe(ctx, probe, usages[index]); isReady {
+		if answer, isReady := t.answerProbe(ctx, probe, keys[index], usages[index]); isReady {
 			answers = append(answers, answer)
 		}
 	}
 	return answers
 }
 
-func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, usage Usage) (answer api.ProbeAnswer, isReady bool) {
-	key := t.keys[probe.Key]
+func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, key *keyState, usage Usage) (answer api.ProbeAnswer, isReady bool) {
 	state := key.findProbeRound(probe.ProbeRound)
 	if state == nil {
-		state = &probeRoundState{round: probe.ProbeRound}
-		key.rounds = append(key.rounds[max(len(key.rounds)-maxRememberedProbeRounds, 0):], state)
+		key.rounds = append(key.rounds[max(len(key.rounds)-maxRememberedProbeRounds, 0):], probeRoundState{round: probe.ProbeRound})
+		state = &key.rounds[len(key.rounds)-1]
 	}
 	answer = api.ProbeAnswer{Key: probe.Key, ProbeRound: probe.ProbeRound, RouteCount: usage.RouteCount}
 	if usage.RouteCount > 0 {
 		state.zeroRound = 0
 	} else {
-		isInputConsumed, areResignsConsumed := t.checkInputConsumed(ctx, state, usage), t.checkResignsConsumed(ctx, probe.Key, usage)
+		isInputConsumed, areResignsConsumed := t.checkInputConsumed(ctx, state, usage), t.checkResignsConsumed(ctx, probe.Key, key, usage)
 		if !isInputConsumed || usage.HasUnconsumedOutput || usage.HasPendingRoutes || !areResignsConsumed && probe.PreviousProbeRound == 0 {
 			return answer, false
 		}
@@ -153,15 +151,15 @@ func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, usage Usage)
 	current := activity{usage.StoreCount, usage.SendRound}
 	switch previous := key.findProbeRound(probe.PreviousProbeRound); {
 	case probe.PreviousProbeRound == 0, usage.HasUnconsumedOutput:
-	case previous != nil && previous.firstActivity != nil:
-		answer.Quiescent = *previous.firstActivity == current
+	case previous != nil && previous.isFlushed:
+		answer.Quiescent = previous.firstActivity == current
 	case answer.RouteCount > 0:
 		answer.Quiescent = previous != nil
 	default: // The router has joined the island since the previous probe round, or had not finished it.
 		answer.Quiescent = current == activity{} && !t.router.MayHaveLostSession()
 	}
-	if state.firstActivity == nil && (answer.RouteCount == 0 || answer.Quiescent) {
-		state.firstActivity = new(current)
+	if !state.isFlushed && (answer.RouteCount == 0 || answer.Quiescent) {
+		state.isFlushed, state.firstActivity = true, current
 	}
 	return answer, true
 }
@@ -176,8 +174,7 @@ func (t *Tracker) checkInputConsumed(ctx context.Context, state *probeRoundState
 }
 
 // checkResignsConsumed starts the output barriers that a router without routes under the key lacks.
-func (t *Tracker) checkResignsConsumed(ctx context.Context, id model.KeyID, usage Usage) bool {
-	key := t.keys[id]
+func (t *Tracker) checkResignsConsumed(ctx context.Context, id model.KeyID, key *keyState, usage Usage) bool {
 	if key.sendRound != usage.SendRound {
 		key.dequeuedRound, key.sendRound, key.areResignsConsumed = 0, usage.SendRound, false
 	}
@@ -192,19 +189,21 @@ func (t *Tracker) checkResignsConsumed(ctx context.Context, id model.KeyID, usag
 	return key.areResignsConsumed
 }
 
-// trackKeys remembers a key for a cycle after its last probe, since the list is empty after a leader change.
-func (t *Tracker) trackKeys(probes []api.Probe, now time.Time) {
+// trackKeys returns the state of each probe's key. It remembers a key for a cycle after its last probe,
+// since the list is empty after a leader change.
+func (t *Tracker) trackKeys(probes []api.Probe, now time.Time) []*keyState {
 	var added, expired []model.KeyID
-	for _, probe := range probes {
-		if t.keys[probe.Key] == nil {
-			t.keys[probe.Key] = &keyState{}
-			added = append(added, probe.Key)
+	keys := make([]*keyState, len(probes))
+	for index, probe := range probes {
+		if keys[index] = t.keys[probe.Key]; keys[index] == nil {
+			keys[index] = &keyState{}
+			t.keys[probe.Key], added = keys[index], append(added, probe.Key)
 		}
-		t.keys[probe.Key].lastProbedAt = now
+		keys[index].lastProbedAt = now
 	}
 	t.router.PinKeys(added)
 	if now.Before(t.nextExpiryAt) {
-		return
+		return keys
 	}
 	t.nextExpiryAt = now.Add(time.Duration(t.cycle))
 	for id, key := range t.keys {
@@ -216,14 +215,14 @@ func (t *Tracker) trackKeys(probes []api.Probe, now time.Time) {
 		}
 	}
 	t.router.UnpinKeys(expired)
+	return keys
 }
 
 // ComputePause returns how long a router lets signals of progress coalesce after AnswerProbes. Each call visits
 // every probe, and every probe causes signals, so without a pause the CPU time is quadratic in the probe count.
 // Each call also makes a report for three caches and the leader, whose load grows with the routers times the probes.
 func ComputePause(probeCount int, cycle model.Cycle) time.Duration {
-	pause := time.Duration(probeCount)*pausePerProbe + time.Duration(probeCount*probeCount)*pausePerSquaredProbe
-	return min(pause, maxPause, cycle.PollInterval()/10).Truncate(time.Millisecond)
+	return min(time.Duration(probeCount)*pausePerProbe, cycle.PollInterval()/10).Truncate(time.Millisecond)
 }
 
 // SplitProbes separates the probes that are answered during a pause too from the others.

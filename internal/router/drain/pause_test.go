@@ -13,7 +13,7 @@ import (
 func TestPauseIsZeroForFewProbesAndBounded(t *testing.T) {
 	const cycle = model.Cycle(10 * time.Minute)
 	assert.Zero(t, ComputePause(4, cycle))
-	assert.Equal(t, maxPause, ComputePause(4000, cycle))
+	assert.Less(t, ComputePause(4096, cycle), time.Second/2)
 	assert.Equal(t, 30*time.Millisecond, ComputePause(1000, model.Cycle(3*time.Second)))
 }
 

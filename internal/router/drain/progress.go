@@ -63,9 +63,9 @@ func hasSentAnyKey(session Session, probes []api.Probe) bool {
 // SampleAnswers keeps the best rate of any drain, since a slower one has waited for another router.
 func (p *Progress) SampleAnswers(probes []api.Probe, answers []api.ProbeAnswer, now time.Time) {
 	peaks := map[model.KeyID]peak{}
-	for _, probe := range probes {
-		if highest, isKnown := p.peaks[probe.Key]; isKnown {
-			peaks[probe.Key] = highest
+	for index := 0; index < len(probes) && len(peaks) < len(p.peaks); index++ {
+		if highest, isKnown := p.peaks[probes[index].Key]; isKnown {
+			peaks[probes[index].Key] = highest
 		}
 	}
 	for _, answer := range answers {

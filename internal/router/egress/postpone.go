@@ -1,9 +1,10 @@
 package egress
 
 import (
-	"maps"
+	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -20,8 +21,9 @@ const (
 // postponement holds back the re-signs of routes that still depend on a retiring key of another
 // router. Each will arrive with new signatures, and is then signed once for all rollovers on its path.
 type postponement struct {
-	// keys is nil while nothing is postponed. knownKeys are all retiring keys.
-	keys, knownKeys          rib.KeySet
+	// keys is nil while nothing is postponed. knownKeys are all retiring keys, sorted.
+	keys                     rib.KeySet
+	knownKeys                []model.KeyID
 	lastResignTime, deadline time.Time
 	// progress has an entry for each of keys.
 	progress map[model.KeyID]keyProgress
@@ -33,18 +35,18 @@ type keyProgress struct {
 	since      time.Time
 }
 
-// SetRetiringKeys names the keys whose rollovers are draining.
+// SetRetiringKeys takes ownership of the sorted set of the keys whose rollovers are draining.
 func (p *Pipeline) SetRetiringKeys(ids []model.KeyID) {
 	state := &p.postponement
-	keys := rib.NewKeySet(ids)
 	isChanged := false
-	p.options.Table.Read(func(*rib.ReadTx) { isChanged = !maps.Equal(keys, state.knownKeys) })
+	p.options.Table.Read(func(*rib.ReadTx) { isChanged = !slices.Equal(ids, state.knownKeys) })
 	if !isChanged {
 		return
 	}
 	p.options.Table.Update(transition.CausePolicy, func(tx *rib.Tx) {
-		for id := range keys {
-			if state.knownKeys[id] || tx.GetKeyUsage(id).UsableCount == 0 || !p.mayDelayResigns(tx) {
+		for change := range sortedset.Diff(state.knownKeys, ids, model.KeyID.Compare) {
+			id := change.Item
+			if change.Withdraw || tx.GetKeyUsage(id).UsableCount == 0 || !p.mayDelayResigns(tx) {
 				continue
 			}
 			if state.keys == nil {
@@ -55,7 +57,7 @@ func (p *Pipeline) SetRetiringKeys(ids []model.KeyID) {
 			}
 			state.keys[id], state.progress[id] = true, keyProgress{tx.GetKeyUsage(id).UsableCount, tx.Now()}
 		}
-		state.knownKeys = keys
+		state.knownKeys = ids
 	})
 }
 

@@ -169,10 +169,9 @@ func (c *Client) ListCountProbes() []api.Probe {
 // ProbesChanged returns a channel of capacity 1 that signals each change of Probes or ListCountProbes.
 func (c *Client) ProbesChanged() <-chan struct{} { return c.probesChanged }
 
-// Report sends a copy of report to every cache without blocking. It replaces an unsent report.
+// Report sends report, whose lists the caller must not modify, to every cache without blocking. It replaces an unsent report.
 // The caches take the ASN and the router name from the TLS certificate.
 func (c *Client) Report(report api.RouterReport) {
-	report.Answers, report.DegradedASNs = slices.Clone(report.Answers), slices.Clone(report.DegradedASNs)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// A router cannot tell which position an emergency waits for, and the caches' read limit makes new positions rare.

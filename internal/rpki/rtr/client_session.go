@@ -222,7 +222,7 @@ func (s *clientSession) sendReports(ctx context.Context, version uint8) error {
 		if latest := s.client.report.Load(); latest != sent {
 			report := *latest
 			output := acquireEncoder(version)
-			report.Answers = sortedset.New(report.Answers[:min(len(report.Answers), MaxListLength)], compareAnswers)
+			report.Answers = sortedset.From(report.Answers[:min(len(report.Answers), MaxListLength)], compareAnswers)
 			if sent == nil || sent.Details != report.Details {
 				if err := output.addReportDetails(report.Details); err != nil {
 					return err
@@ -235,7 +235,7 @@ func (s *clientSession) sendReports(ctx context.Context, version uint8) error {
 			}
 			sent = latest
 			sentAnswers = report.Answers
-			pause := min(time.Duration(len(sentAnswers))*300*time.Microsecond, s.client.options.Cycle/20, 500*time.Millisecond)
+			pause := min(time.Duration(len(sentAnswers))*50*time.Microsecond, s.client.options.Cycle/20)
 			s.client.reportPacer.Pause(ctx, pause)
 		}
 		select {

@@ -38,7 +38,7 @@ func encodeProbeKind(probe api.Probe) byte {
 }
 
 func compareAnswers(x, y api.ProbeAnswer) int {
-	if order := x.Key.Compare(y.Key); order != 0 {
+	if order := x.Key.Compare(y.Key); order != 0 || x == y {
 		return order
 	}
 	return cmp.Or(cmp.Compare(x.ProbeRound, y.ProbeRound),
