@@ -53,10 +53,7 @@ func runCache(ctx context.Context, configPath string, discardingSync DiscardingS
 	var reader *fetcher
 	forwarder := report.NewForwarder(report.ForwarderOptions{
 		Client: report.NewClient(reportTransport.HTTP, settings.Repository, cycle), Cycle: cycle, Push: settings.Push,
-		OnProbes: func(lists []api.ProbeList, probeCount int) {
-			server.SetProbeLists(lists)
-			reader.setProbeCount(probeCount)
-		},
+		OnProbes:            func(lists []api.ProbeList, _ int) { server.SetProbeLists(lists) },
 		Logger:              node.Logger,
 		ListenAddress:       settings.Listen,
 		OnAwaitedPosition:   func(position model.Position) { reader.expediteRead(position) },

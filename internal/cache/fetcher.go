@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/pace"
@@ -21,17 +19,6 @@ import (
 const (
 	expeditedReadCount    = 16
 	expeditedReadInterval = time.Second
-)
-
-// While keys drain, a change is read at most once per pushIntervalPerProbe for each of them. Every read costs the cache
-// and its routers work on all keys, and every rollover publishes twice. Emergencies and routers' requests are exempt.
-const (
-	pushIntervalPerProbe = 5 * time.Millisecond
-	maxPushInterval      = 8 * time.Second
-	// The keys of a federation-wide emergency are published before any drains. So after pushBurstCount changes in
-	// a row, one is also read at most once per pushIntervalPerKey for each key.
-	pushBurstCount     = 4
-	pushIntervalPerKey = 400 * time.Microsecond
 )
 
 // repository is the part of rrdp.Client that a cache uses.
@@ -57,19 +44,12 @@ type fetcher struct {
 
 	refetch refetchPolicy
 
-	pushLimiter *rate.Limiter
-	probeCount  atomic.Int64
-	// emergencyPosition is the latest argument of expediteRead, or nil. pushPolicyChanged follows a change of it or of probeCount.
-	emergencyPosition atomic.Pointer[model.Position]
-	pushPolicyChanged chan struct{}
-
 	readCount, failureCount atomic.Uint64
 }
 
 func newFetcher(source repository, output *publisher, cycle time.Duration) *fetcher {
 	return &fetcher{repository: source, publisher: output, cycle: cycle, readRequested: make(chan struct{}, 1),
-		pacer: pace.NewPacer(expeditedReadCount, expeditedReadInterval), pushPolicyChanged: make(chan struct{}, 1),
-		readFailed: make(chan struct{}, 1), pushLimiter: rate.NewLimiter(1, pushBurstCount)}
+		pacer: pace.NewPacer(expeditedReadCount, expeditedReadInterval), readFailed: make(chan struct{}, 1)}
 }
 
 // requestRead makes a read start after this call, subject to the rate limit. It does not block.
@@ -85,37 +65,6 @@ func (f *fetcher) requestChanges() { notify.Send(f.readRequested) }
 func (f *fetcher) expediteRead(position model.Position) {
 	if data := f.publisher.server.GetData(); data != nil && data.Attestation.Position.Compare(position) < 0 {
 		f.pacer.Expedite()
-		f.emergencyPosition.Store(&position)
-		notify.Send(f.pushPolicyChanged)
-	}
-}
-
-func (f *fetcher) setProbeCount(count int) {
-	f.probeCount.Store(int64(count))
-	notify.Send(f.pushPolicyChanged)
-}
-
-// waitForPushInterval returns when a change after served, which has been served since servedAt, is due to be read.
-func (f *fetcher) waitForPushInterval(ctx context.Context, served *rtr.Data, servedAt time.Time) {
-	maxInterval := min(maxPushInterval, model.Cycle(f.cycle).PollInterval())
-	keyInterval := min(time.Duration(len(served.Keys))*pushIntervalPerKey, maxInterval)
-	f.pushLimiter.SetLimit(rate.Every(max(keyInterval, pushIntervalPerKey)))
-	reservation := f.pushLimiter.Reserve()
-	for ctx.Err() == nil {
-		interval := min(time.Duration(f.probeCount.Load())*pushIntervalPerProbe, maxInterval)
-		delay := max(time.Until(servedAt.Add(interval)), reservation.Delay())
-		if delay <= 0 {
-			return
-		}
-		if awaited := f.emergencyPosition.Load(); awaited != nil && awaited.Compare(served.Attestation.Position) > 0 {
-			reservation.Cancel()
-			return
-		}
-		select {
-		case <-ctx.Done():
-		case <-f.pushPolicyChanged:
-		case <-time.After(delay):
-		}
 	}
 }
 
@@ -192,9 +141,7 @@ func (f *fetcher) runLongPoll(ctx context.Context) {
 	data := f.publisher.waitForData(ctx, func(*rtr.Data) bool { return true })
 	for data != nil {
 		position := data.Attestation.Position
-		servedAt := time.Now()
 		if f.retryUntilSuccess(ctx, func(ctx context.Context) error { return f.repository.WaitForChange(ctx, position) }) {
-			f.waitForPushInterval(ctx, data, servedAt)
 			f.requestChanges()
 		}
 		data = f.publisher.waitForData(ctx, func(data *rtr.Data) bool { return data.Attestation.Position != position })

@@ -50,7 +50,7 @@ func newRecord(key *ledger.Key, publicKey [65]byte, cause revocation.Cause, revo
 }
 
 // isUrgentRecord is false for the records that come by the thousand: scheduled ones, and those of CAs that carry out an order.
-// They accompany the read of their publication, which a cache paces. See journal/where-the-time-goes.md.
+// They accompany the read of their publication, which a cache makes at most once a second.
 func isUrgentRecord(state *ledger.State, record *revocation.Record) bool {
 	if record.Cause != revocation.CauseEmergency || record.Justification != nil {
 		return !record.IsRetired()
