@@ -10,13 +10,11 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
-	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
-	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rrdp"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -157,17 +155,14 @@ func (p *publisher) validateAndPublish(update *rrdp.Update, now time.Time) {
 		return // Nothing has been published, so the answer remains No Data Available.
 	}
 	hasNewStops := update != nil && p.stopExpiries.updateExpiries(update.Notices.SigningStops, model.Cycle(p.cycle), now)
-	if p.result.KeysChanged || hasNewStops || data.ROAs == nil {
-		data.Keys = p.stopExpiries.shortenKeys(convertKeys(p.result.RouterKeys))
-		data.Revocations = nil
+	outdatedASNs := p.result.ChangedKeyASNs
+	if hasNewStops || data.ROAs == nil {
+		outdatedASNs = append(listKeyASNs(p.result.RouterKeys), outdatedASNs...)
 	}
-	p.applyRevocations(&data)
-	if p.result.ROAsChanged || data.ROAs == nil {
-		data.ROAs = convertROAs(p.result.ROAs)
-	}
+	data.ROAs = updateROAs(data.ROAs, p.result)
 	data.ASPAs = p.result.ASPAs
 	data.DegradedASNs = p.result.DegradedASNs[:min(len(p.result.DegradedASNs), rtr.MaxListLength)]
-	p.server.Publish(data)
+	p.publishData(data, outdatedASNs)
 	close(p.published)
 	p.published = make(chan struct{})
 }
@@ -178,39 +173,9 @@ func (p *publisher) publishRevocations() {
 	defer p.mutex.Unlock()
 	if previous := p.server.GetData(); previous == nil {
 		p.server.SetRevocations(p.getRevocations())
-	} else if data := *previous; p.applyRevocations(&data) {
-		p.server.Publish(data)
+	} else if previous.Revocations != p.getRevocations() {
+		p.publishData(*previous, nil)
 	}
-}
-
-// applyRevocations reports whether data lacked some of the current records.
-func (p *publisher) applyRevocations(data *rtr.Data) bool {
-	log := p.getRevocations()
-	if data.Revocations == log {
-		return false
-	}
-	data.Revocations, data.Keys = log, rtr.RemoveRevokedKeys(data.Keys, log.Set)
-	data.RetiredKeys = rtr.ListRetiredKeys(log.Set, time.Now().Add(-ledger.RetiredKeyRetention))
-	return true
-}
-
-func convertKeys(validated []rpki.RouterKey) []rtr.Key {
-	keys := make([]rtr.Key, len(validated))
-	for index, key := range validated {
-		keys[index] = rtr.Key{KeyID: model.KeyID{ASN: key.ASN, SKI: key.SKI},
-			PublicKey: [65]byte(key.SPKI[rpki.RouterSPKILength-65:]), ExpiresAt: key.ExpiresAt}
-	}
-	return keys
-}
-
-func convertROAs(validated []rpki.ROAPayload) *roa.Table {
-	return roa.NewTable(func(yield func(roa.Payload) bool) {
-		for _, payload := range validated {
-			if !yield(roa.Payload{Prefix: payload.GetPrefix(), MaxLength: payload.MaxLength, ASN: payload.ASN}) {
-				return
-			}
-		}
-	})
 }
 
 // getResult returns the latest validation result and a channel that the next publication closes.

@@ -45,6 +45,8 @@ type authority struct {
 	latest        *objectSet
 	latestErr     error
 	latestVersion uint64
+	// output is that of the last visit of a member, or nil.
+	output *walkOutput
 }
 
 type selectedChild struct {
@@ -121,12 +123,14 @@ func (a *authority) setCertificate(certificate *Certificate, issuerResources Res
 		return
 	}
 	previous := a.resources
-	a.certificate = certificate
+	if certificate != a.certificate {
+		a.certificate, a.output = certificate, nil
+	}
 	a.resources = certificate.Resources.resolveInheritance(issuerResources)
 	if a.resources.Equal(previous) {
 		return
 	}
-	a.latest, a.latestErr = nil, nil
+	a.latest, a.latestErr, a.output = nil, nil, nil
 	if a.accepted != nil {
 		a.accepted.products = nil
 		for index, object := range a.accepted.objects {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
+	"crypto/rsa"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -27,6 +28,9 @@ type Certificate struct {
 	RepositoryURI, ManifestURI, NotificationURI string
 	// SignedObjectURI locates the object that embeds an end-entity certificate.
 	SignedObjectURI string
+
+	// preparedKey is nil unless this is a parsed CA certificate.
+	preparedKey *preparedKey
 }
 
 // ParseCertificate parses der and checks its profile, but not its issuer or validity period.
@@ -64,6 +68,9 @@ func newCertificate(parsed *x509.Certificate) (*Certificate, error) {
 	}
 	if err := c.checkProfile(); err != nil {
 		return nil, err
+	}
+	if c.IsCA {
+		c.preparedKey = &preparedKey{key: c.PublicKey.(*rsa.PublicKey)}
 	}
 	return c, nil
 }
@@ -159,7 +166,7 @@ func (c *Certificate) CheckIssuer(issuer *Certificate) error {
 	if !bytes.Equal(c.RawIssuer, issuer.RawSubject) || !omitsAKI && !bytes.Equal(c.AuthorityKeyId, issuer.SKI[:]) {
 		return fmt.Errorf("certificate %X does not name CA %X as its issuer", c.SKI, issuer.SKI)
 	}
-	return c.CheckSignatureFrom(issuer.Certificate)
+	return issuer.checkIssuedSignature(c.RawTBSCertificate, c.Signature)
 }
 
 // checkCRLLocation checks that c names crlURI, the CRL on its issuer's manifest (RFC 6487 section 4.8.6).

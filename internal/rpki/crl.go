@@ -85,5 +85,5 @@ func (c *CRL) CheckIssuer(issuer *Certificate) error {
 	if !bytes.Equal(c.list.RawIssuer, issuer.RawSubject) || !bytes.Equal(c.list.AuthorityKeyId, issuer.SKI[:]) {
 		return fmt.Errorf("CRL does not name CA %X as its issuer", issuer.SKI)
 	}
-	return c.list.CheckSignatureFrom(issuer.Certificate)
+	return issuer.checkIssuedSignature(c.list.RawTBSRevocationList, c.list.Signature)
 }

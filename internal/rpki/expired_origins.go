@@ -65,7 +65,7 @@ func (w *treeWalk) retainExpiredOrigins(anchor *authority, anchorSet *objectSet)
 		}
 		w.expired[id] = member
 		if member.isRetained {
-			w.roas = append(w.roas, set.getProducts(expiresAt.Add(-time.Nanosecond)).roas...)
+			w.output.roas = append(w.output.roas, set.getProducts(expiresAt.Add(-time.Nanosecond)).roas...)
 		}
 	}
 }
@@ -94,7 +94,7 @@ func (w *treeWalk) updateRetention(member *expiredMember, anchorSet *objectSet, 
 
 // findExpiredSet returns the last set of member and its expiry, or nil unless it has expired.
 func (w *treeWalk) findExpiredSet(member *authority) (*objectSet, time.Time) {
-	set, err := member.getLatestSet(w.directories[member.certificate.RepositoryURI])
+	set, err := member.getLatestSet(w.readDirectory(member))
 	if err != nil || w.now.Before(set.validity.NotBefore) {
 		set = member.accepted
 	}

@@ -10,7 +10,7 @@ func (v *Validator) ListFallbackObjects() map[string][]byte {
 	for _, ca := range v.fallbackCAs {
 		directoryURI, set := ca.certificate.RepositoryURI, ca.accepted
 		addObject := func(name string, stored storedObject) {
-			if v.directories[directoryURI].files[name].hash != stored.hash {
+			if v.directories[directoryURI].getContent().files[name].hash != stored.hash {
 				objects[directoryURI+name] = stored.content
 			}
 		}

@@ -26,7 +26,7 @@ type roaSummary struct {
 // keeps the payloads within maxPayloadCount.
 func (v *Validator) LimitROAs(maxPayloadCount int) {
 	if v.roas.limit.maxPayloadCount != maxPayloadCount {
-		v.roas.limit.maxPayloadCount, v.roas.checked = maxPayloadCount, nil
+		v.roas.limit.maxPayloadCount, v.roas.isCurrent = maxPayloadCount, false
 		v.version++
 	}
 }

@@ -3,14 +3,16 @@ package rpki
 import (
 	"crypto/sha256"
 	"slices"
+
+	"pathseal.example/pathseal/internal/base/sortedset"
 )
 
 // roaSet maintains the union of the valid ROAs' payloads. It keeps no
 // per-object copy of them: a ROA is parsed again when it enters or leaves.
 type roaSet struct {
-	// checked is the last argument of replaceObjects, and objects holds those within the limit by hash.
-	checked []*checkedObject
-	objects map[[sha256.Size]byte][]byte
+	// isCurrent is false if the limit has changed since replaceObjects. objects holds the ROAs within the limit by hash.
+	isCurrent bool
+	objects   map[[sha256.Size]byte][]byte
 	// payloads is sorted and immutable; a change replaces it.
 	payloads []ROAPayload
 	// duplicateCounts counts the occurrences beyond the first of each repeated payload.
@@ -38,12 +40,9 @@ func appendChanges(changes []payloadChange, objects, excluded map[[sha256.Size]b
 	return changes
 }
 
-// replaceObjects makes checked the valid ROAs and reports whether the payloads changed.
-func (s *roaSet) replaceObjects(checked []*checkedObject) bool {
-	if s.checked != nil && slices.Equal(checked, s.checked) {
-		return false
-	}
-	s.checked = checked
+// replaceObjects makes checked the valid ROAs and returns the changes of the payloads.
+func (s *roaSet) replaceObjects(checked []*checkedObject) (applied []sortedset.Change[ROAPayload]) {
+	s.isCurrent = true
 	objects := make(map[[sha256.Size]byte][]byte, len(checked))
 	for _, object := range checked {
 		objects[object.hash] = object.content
@@ -54,8 +53,9 @@ func (s *roaSet) replaceObjects(checked []*checkedObject) bool {
 	slices.SortFunc(changes, func(a, b payloadChange) int { return a.payload.Compare(b.payload) })
 	edits := s.updateCounts(changes)
 	if len(edits) == 0 {
-		return false
+		return nil
 	}
+	applied = make([]sortedset.Change[ROAPayload], 0, len(edits))
 	length := len(s.payloads)
 	for _, edit := range edits {
 		length += int(edit.delta)
@@ -66,6 +66,7 @@ func (s *roaSet) replaceObjects(checked []*checkedObject) bool {
 		index, found := slices.BinarySearchFunc(remaining, edit.payload, ROAPayload.Compare)
 		merged = append(merged, remaining[:index]...)
 		remaining = remaining[index:]
+		applied = append(applied, sortedset.Change[ROAPayload]{Item: edit.payload, Withdraw: found})
 		if found {
 			remaining = remaining[1:]
 		} else {
@@ -74,7 +75,7 @@ func (s *roaSet) replaceObjects(checked []*checkedObject) bool {
 	}
 	merged = append(merged, remaining...)
 	s.payloads = merged
-	return true
+	return applied
 }
 
 // updateCounts applies the sorted changes to the occurrence counts and returns,

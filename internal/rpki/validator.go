@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/rpki/aspa"
 )
 
@@ -76,10 +77,14 @@ type Result struct {
 	RouterKeys []RouterKey
 	// KeysChanged reports whether RouterKeys, expiries included, differs from the previous result.
 	KeysChanged bool
+	// ChangedKeyASNs lists, sorted, the ASNs whose keys differ.
+	ChangedKeyASNs []uint32
 	// ROAs is sorted by ROAPayload.Compare and has no duplicates. It is the
 	// previous result's slice unless ROAsChanged.
 	ROAs        []ROAPayload
 	ROAsChanged bool
+	// ROAChanges leads from the previous result's ROAs to these.
+	ROAChanges []sortedset.Change[ROAPayload]
 	// ASPAs is the previous result's pointer while its content is unchanged.
 	ASPAs *aspa.Table
 	// NextValidationAt is the earliest time at which an object expires or
@@ -106,19 +111,29 @@ type directory struct {
 	version uint64
 }
 
+// getContent returns an empty directory for nil.
+func (d *directory) getContent() directory {
+	if d == nil {
+		return directory{}
+	}
+	return *d
+}
+
 // Validator validates a changing set of repository objects from one trust
 // anchor. It parses an object and verifies its signatures once; each Validate
-// repeats only the time and revocation checks. It is not safe for concurrent use.
+// visits only the members whose objects have changed, or begun or ceased to be valid. It is not safe for concurrent use.
 type Validator struct {
 	tal         *TAL
 	trustAnchor *Certificate
 	root        *authority
-	directories map[string]directory
+	directories map[string]*directory
 	// version counts changes to the inputs.
 	version uint64
 	roas    roaSet
-	// aspaRecords holds the contents of the valid ASPA objects, in the order of the last walk.
-	aspaRecords []aspa.Record
+	keys    keySet
+	// outputs are those of the last walk, and walkCount is its number.
+	outputs   []*walkOutput
+	walkCount uint64
 	// fallbackCAs lists the CAs for which the last walk has used the fallback set.
 	fallbackCAs []*authority
 
@@ -141,7 +156,7 @@ func NewValidator(tal *TAL, trustAnchor []byte, successions ...Succession) (*Val
 
 // NewPendingValidator returns a Validator whose results are empty until SetTrustAnchor succeeds.
 func NewPendingValidator(tal *TAL) *Validator {
-	return &Validator{tal: tal, directories: map[string]directory{}, root: &authority{}}
+	return &Validator{tal: tal, directories: map[string]*directory{}, root: &authority{}}
 }
 
 // SetTAL replaces the locator that later calls of SetTrustAnchor use.
@@ -170,29 +185,29 @@ func (v *Validator) IsTALOutdated() bool {
 // PutObject adds or replaces the object at the rsync URI uri. The Validator retains content.
 func (v *Validator) PutObject(uri string, content []byte) {
 	directoryURI, name := splitURI(uri)
-	files := v.directories[directoryURI].files
-	if existing, exists := files[name]; exists && bytes.Equal(existing.content, content) {
+	stored := v.directories[directoryURI]
+	if stored == nil {
+		stored = &directory{files: map[string]storedObject{}}
+		v.directories[directoryURI] = stored
+	} else if existing, exists := stored.files[name]; exists && bytes.Equal(existing.content, content) {
 		return
 	}
-	if files == nil {
-		files = map[string]storedObject{}
-	}
-	files[name] = storedObject{content, sha256.Sum256(content)}
+	stored.files[name] = storedObject{content, sha256.Sum256(content)}
 	v.version++
-	v.directories[directoryURI] = directory{files, v.version}
+	stored.version = v.version
 }
 
 // DeleteObject removes the object at uri, if there is one.
 func (v *Validator) DeleteObject(uri string) {
 	directoryURI, name := splitURI(uri)
-	files := v.directories[directoryURI].files
-	if _, exists := files[name]; !exists {
+	stored := v.directories[directoryURI]
+	if _, exists := stored.getContent().files[name]; !exists {
 		return
 	}
-	delete(files, name)
+	delete(stored.files, name)
 	v.version++
-	v.directories[directoryURI] = directory{files, v.version}
-	if len(files) == 0 {
+	stored.version = v.version
+	if len(stored.files) == 0 {
 		delete(v.directories, directoryURI)
 	}
 }
@@ -224,39 +239,22 @@ func (v *Validator) Validate(now time.Time) *Result {
 		result.KeysChanged, result.ROAsChanged = false, false
 		return &result
 	}
-	result := &Result{}
-	walk := treeWalk{now: now, root: v.root, directories: v.directories, result: result, visited: map[[20]byte]bool{}}
-	walk.roas = make([]*checkedObject, 0, len(v.roas.checked))
+	v.walkCount++
+	walk := treeWalk{number: v.walkCount, now: now, root: v.root, directories: v.directories, visited: map[[20]byte]bool{}}
+	walk.outputs = make([]*walkOutput, 0, len(v.outputs))
 	v.root.setCertificate(v.trustAnchor, v.trustAnchor.Resources)
 	walk.retention, walk.previousExpired, walk.expired = v.retention, v.expired, map[authorityID]expiredMember{}
-	walk.visitTrustAnchor()
-	v.expired, v.fallbackCAs = walk.expired, walk.fallbackCAs
+	walk.collectOutput(walk.visitTrustAnchor)
+	v.expired = walk.expired
 
-	result.RouterKeys = walk.listRouterKeys()
-	result.KeysChanged = !slices.EqualFunc(result.RouterKeys, v.previous.RouterKeys, func(a, b RouterKey) bool {
-		return a.compareIdentity(b) == 0 && a.ExpiresAt.Equal(b.ExpiresAt)
-	})
-	result.ROAsChanged = v.roas.replaceObjects(walk.roas)
-	result.ROAs = v.roas.payloads
-	result.ASPAs = v.replaceASPAs(walk.aspas)
+	result := v.mergeOutputs(&walk)
 	slices.SortFunc(result.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.URI, b.URI), cmp.Compare(a.Reason, b.Reason)) })
 	slices.Sort(result.DegradedASNs)
 	result.DegradedASNs = slices.Compact(result.DegradedASNs)
 
 	v.previous = *result
+	v.previous.ChangedKeyASNs, v.previous.ROAChanges = nil, nil
 	v.previousVersion = v.version
 	v.previousTime = now
 	return result
-}
-
-// replaceASPAs builds no table for the many validations that change only keys.
-func (v *Validator) replaceASPAs(records []aspa.Record) *aspa.Table {
-	if slices.EqualFunc(records, v.aspaRecords, aspa.Record.Equal) {
-		return v.previous.ASPAs
-	}
-	v.aspaRecords = records
-	if table := aspa.NewTable(records).LimitSize(aspa.MaxTableSize); !table.Equal(v.previous.ASPAs) {
-		return table
-	}
-	return v.previous.ASPAs
 }

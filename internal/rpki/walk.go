@@ -1,13 +1,10 @@
 package rpki
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
-
-	"pathseal.example/pathseal/internal/rpki/aspa"
 )
 
 // Limits on the work and output that one member can cause.
@@ -21,14 +18,14 @@ var errRevoked = errors.New("certificate is revoked")
 
 // treeWalk is one top-down pass that applies the time and revocation checks.
 type treeWalk struct {
+	number      uint64
 	now         time.Time
 	root        *authority
-	directories map[string]directory
-	result      *Result
-	keyRuns     []keyRun
-	roas        []*checkedObject
-	aspas       []aspa.Record
-	fallbackCAs []*authority
+	directories map[string]*directory
+	// output receives what the walk is visiting. outputs lists the complete ones, and addedOutputs those that are not reused.
+	output                *walkOutput
+	outputs, addedOutputs []*walkOutput
+	isTrustAnchorValid    bool
 	// visited holds the keys of the CAs seen under the current child of the trust anchor.
 	visited map[[20]byte]bool
 	// retention is nil for standard validation. previousExpired is the previous walk's expired.
@@ -36,28 +33,24 @@ type treeWalk struct {
 	expired, previousExpired map[authorityID]expiredMember
 }
 
-// keyRun is the sorted keys of one CA, and the expiry of its chain.
-type keyRun struct {
-	keys     []RouterKey
-	notAfter time.Time
+// collectOutput returns what visit yields, without the outputs of nested calls.
+func (w *treeWalk) collectOutput(visit func()) *walkOutput {
+	outer, output := w.output, &walkOutput{checkedAt: w.now, walkNumber: w.number}
+	w.output = output
+	visit()
+	w.output = outer
+	slices.SortFunc(output.keys, compareRouterKeys)
+	w.outputs, w.addedOutputs = append(w.outputs, output), append(w.addedOutputs, output)
+	return output
 }
 
-// listRouterKeys returns Result.RouterKeys. The runs rarely overlap, so their concatenation is usually sorted already.
-func (w *treeWalk) listRouterKeys() []RouterKey {
-	slices.SortFunc(w.keyRuns, func(a, b keyRun) int { return cmp.Compare(a.keys[0].ASN, b.keys[0].ASN) })
-	count := 0
-	for _, run := range w.keyRuns {
-		count += len(run.keys)
+func (w *treeWalk) readDirectory(ca *authority) directory {
+	stored := w.directories[ca.certificate.RepositoryURI]
+	read := directoryRead{stored, stored.getContent().version}
+	if reads := w.output.reads; len(reads) == 0 || reads[len(reads)-1] != read {
+		w.output.reads = append(reads, read)
 	}
-	keys := make([]RouterKey, 0, count)
-	for _, run := range w.keyRuns {
-		for _, key := range run.keys {
-			lowerDeadline(&key.ExpiresAt, run.notAfter)
-			keys = append(keys, key)
-		}
-	}
-	slices.SortFunc(keys, compareRouterKeys)
-	return slices.CompactFunc(keys, func(a, b RouterKey) bool { return a.compareIdentity(b) == 0 })
+	return stored.getContent()
 }
 
 // checkValidity checks that validity includes now, and lowers *changesAt to the time at which that verdict changes.
@@ -81,13 +74,13 @@ func lowerDeadline(deadline *time.Time, candidate time.Time) {
 }
 
 func (w *treeWalk) checkValidity(validity Validity) error {
-	return checkValidity(validity, w.now, &w.result.NextValidationAt)
+	return checkValidity(validity, w.now, &w.output.changesAt)
 }
 
 func (w *treeWalk) addProblem(kind ProblemKind, uri string, asns []uint32, err error) {
-	w.result.Problems = append(w.result.Problems, Problem{URI: uri, ASNs: asns, Kind: kind, Reason: fmt.Sprintf("%.500s", err)})
+	w.output.problems = append(w.output.problems, Problem{URI: uri, ASNs: asns, Kind: kind, Reason: fmt.Sprintf("%.500s", err)})
 	if kind != ProblemObject {
-		w.result.DegradedASNs = append(w.result.DegradedASNs, asns...)
+		w.output.degradedASNs = append(w.output.degradedASNs, asns...)
 	}
 }
 
@@ -103,7 +96,7 @@ func (w *treeWalk) visitTrustAnchor() {
 
 // selectSet returns the CA's current set, else its fallback set, else nil.
 func (w *treeWalk) selectSet(ca *authority) *objectSet {
-	latest, err := ca.getLatestSet(w.directories[ca.certificate.RepositoryURI])
+	latest, err := ca.getLatestSet(w.readDirectory(ca))
 	if err == nil {
 		err = w.checkValidity(latest.validity)
 		if err == nil {
@@ -114,7 +107,7 @@ func (w *treeWalk) selectSet(ca *authority) *objectSet {
 	}
 	if ca.accepted != nil && w.checkValidity(ca.accepted.validity) == nil {
 		w.addProblem(ProblemFallback, ca.certificate.ManifestURI, ca.listASNs(), err)
-		w.fallbackCAs = append(w.fallbackCAs, ca)
+		w.output.fallbackCAs = append(w.output.fallbackCAs, ca)
 		return ca.accepted
 	}
 	w.addProblem(ProblemRejected, ca.certificate.ManifestURI, ca.listASNs(), err)
@@ -124,21 +117,22 @@ func (w *treeWalk) selectSet(ca *authority) *objectSet {
 // visitAuthority collects the products of ca and its descendants. chain is the
 // period in which ca's certificate and everything above it is valid.
 func (w *treeWalk) visitAuthority(ca *authority, chain Validity, depth int) {
-	if depth > 0 && !ca.hasPublished(w.directories[ca.certificate.RepositoryURI]) {
+	if depth > 0 && !ca.hasPublished(w.readDirectory(ca)) {
 		return // The CA is certified and has not started yet.
 	}
 	set := w.selectSet(ca)
 	if set == nil {
 		return
 	}
-	w.result.TrustAnchorValid = true // Any CA with a set is the trust anchor or below it.
+	w.isTrustAnchorValid = true // Any CA with a set is the trust anchor or below it.
 	chain = chain.intersectWith(set.validity)
 	products := set.getProducts(w.now)
-	lowerDeadline(&w.result.NextValidationAt, products.changesAt)
-	w.roas = append(w.roas, products.roas...)
-	w.aspas = append(w.aspas, products.aspas...)
-	if len(products.routerKeys) > 0 {
-		w.keyRuns = append(w.keyRuns, keyRun{products.routerKeys, chain.NotAfter})
+	lowerDeadline(&w.output.changesAt, products.changesAt)
+	w.output.roas = append(w.output.roas, products.roas...)
+	w.output.aspas = append(w.output.aspas, products.aspas...)
+	for _, key := range products.routerKeys {
+		lowerDeadline(&key.ExpiresAt, chain.NotAfter)
+		w.output.keys = append(w.output.keys, key)
 	}
 	w.visitChildren(ca, products.children, chain, depth+1)
 	w.reportRejections(ca, products.rejections)
@@ -149,26 +143,35 @@ func (w *treeWalk) visitAuthority(ca *authority, chain Validity, depth int) {
 
 func (w *treeWalk) visitChildren(parent *authority, certificates []*Certificate, chain Validity, depth int) {
 	for _, selected := range parent.selectChildren(certificates) {
-		child, id := selected.authority, selected.id
+		child := selected.authority
 		child.setCertificate(selected.certificate, parent.resources)
-		if depth == 1 && parent == w.root && child.certificate.isSuccessorOf(parent.certificate) {
+		switch {
+		case depth > 1:
+			w.visitChild(selected, chain, depth)
+		case child.output.isCurrent(parent.certificate, chain, w.now) && child.output.walkNumber == w.number-1:
+			child.output.walkNumber = w.number
+			w.outputs = append(w.outputs, child.output)
+		case parent == w.root && child.certificate.isSuccessorOf(parent.certificate):
 			// The trust anchor's next key is no member: the limits apply to each of its children.
 			w.visitAuthority(child, chain.intersectWith(child.certificate.getValidity()), 0)
-			continue
-		}
-		if depth == 1 {
+		default:
 			clear(w.visited)
 			w.visited[parent.certificate.SKI] = true
+			child.output = w.collectOutput(func() { w.visitChild(selected, chain, depth) })
+			child.output.issuer, child.output.chain = parent.certificate, chain
 		}
-		if w.visited[id.ski] || depth > maxChainDepth || len(w.visited) > maxCACountPerMember {
-			w.addProblem(ProblemObject, id.manifestURI, child.listASNs(), fmt.Errorf(
-				"CA %X repeats a key in its tree, or exceeds the limits of %d levels and %d CAs per member",
-				id.ski, maxChainDepth, maxCACountPerMember))
-			continue
-		}
-		w.visited[id.ski] = true
-		w.visitAuthority(child, chain.intersectWith(child.certificate.getValidity()), depth)
 	}
+}
+
+func (w *treeWalk) visitChild(child selectedChild, chain Validity, depth int) {
+	if w.visited[child.id.ski] || depth > maxChainDepth || len(w.visited) > maxCACountPerMember {
+		w.addProblem(ProblemObject, child.id.manifestURI, child.listASNs(), fmt.Errorf(
+			"CA %X repeats a key in its tree, or exceeds the limits of %d levels and %d CAs per member",
+			child.id.ski, maxChainDepth, maxCACountPerMember))
+		return
+	}
+	w.visited[child.id.ski] = true
+	w.visitAuthority(child.authority, chain.intersectWith(child.certificate.getValidity()), depth)
 }
 
 type rejection struct {
@@ -186,7 +189,8 @@ func (w *treeWalk) reportRejections(ca *authority, rejections []rejection) {
 		}
 		if w.now.Before(rejected.validity.NotBefore) {
 			// Without this, clock skew would let a staging gate count a view that lacks the new key.
-			w.result.DegradedASNs = rejected.appendRouterASNs(w.result.DegradedASNs)
+			w.output.degradedASNs = rejected.appendRouterASNs(w.output.degradedASNs)
+			lowerDeadline(&w.output.changesAt, rejected.validity.NotBefore)
 		}
 		if index < maxObjectProblemCount {
 			w.addProblem(ProblemObject, uri, listBoundedASNs(ca.resources), rejected.reason)

@@ -49,8 +49,8 @@ type mergedDelta struct {
 }
 
 // createSuccessor returns the snapshot that holds data. The serial advances only if a payload differs.
-func (s *snapshot) createSuccessor(data Data) *snapshot {
-	latest := delta{keys: slices.Collect(sortedset.Diff(s.Keys, data.Keys, compareKeys))}
+func (s *snapshot) createSuccessor(data Data, keyChanges []keyChange) *snapshot {
+	latest := delta{keys: keyChanges}
 	latest.retiredKeys = slices.Collect(sortedset.Diff(s.RetiredKeys, data.RetiredKeys, compareRetiredKeys))
 	latest.replacedASPAs = data.ASPAs.ListChanges(s.ASPAs)
 	for change := range roa.IterateChanges(s.ROAs, data.ROAs) {

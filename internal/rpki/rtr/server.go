@@ -86,17 +86,38 @@ func NewServer(options ServerOptions) *Server {
 // Publish replaces the data and notifies the routers. Keys and RetiredKeys may be unsorted and contain
 // duplicates, and ROAs may be nil. Keys or ROAs that come from GetData cost nothing.
 func (s *Server) Publish(data Data) {
-	data.ROAs = cmp.Or(data.ROAs, &roa.Table{})
-	if previous := s.GetData(); previous == nil || !sortedset.IsSame(previous.Keys, data.Keys) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := cmp.Or(s.GetData(), &Data{})
+	if !sortedset.IsSame(previous.Keys, data.Keys) {
 		data.Keys = normalizeKeys(data.Keys)
 	}
 	data.RetiredKeys = sortedset.New(data.RetiredKeys, compareRetiredKeys)
+	s.replaceData(data, slices.Collect(sortedset.Diff(previous.Keys, data.Keys, compareKeys)))
+}
+
+// PublishChanges is Publish for the keys being served, but with the result of listKeys for each of asns. It ignores data.Keys.
+// asns and data.RetiredKeys must be sorted and distinct. It compares only the keys of asns.
+func (s *Server) PublishChanges(data Data, asns []uint32, listKeys func(asn uint32) []Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	previous, getASN := cmp.Or(s.GetData(), &Data{}).Keys, func(key *Key) uint32 { return key.ASN }
+	var changes []keyChange
+	data.Keys, _ = sortedset.ReplaceGroups(previous, asns, getASN, func(asn uint32) []Key {
+		keys := normalizeKeys(listKeys(asn))
+		changes = slices.AppendSeq(changes, sortedset.Diff(sortedset.FindGroup(previous, asn, getASN), keys, compareKeys))
+		return keys
+	}, func(x, y Key) bool { return compareKeys(x, y) == 0 })
+	s.replaceData(data, changes)
+}
+
+// replaceData requires s.mutex. keyChanges lead from the keys being served to those of data.
+func (s *Server) replaceData(data Data, keyChanges []keyChange) {
+	data.ROAs = cmp.Or(data.ROAs, &roa.Table{})
 	next := &snapshot{Data: data, serial: s.options.FirstSerial}
 	changed := true
 	if previous := s.current.Load(); previous != nil {
-		next = previous.createSuccessor(data)
+		next = previous.createSuccessor(data, keyChanges)
 		changed = !s.isEquivalent(previous, next, true)
 	}
 	s.current.Store(next)
