@@ -47,11 +47,11 @@ type delta struct {
 }
 
 func (d *delta) getPrepared() *rrdp.PreparedDelta {
-	d.preparation.Do(func() { d.prepared = rrdp.PrepareDelta(publication.DiffObjects(d.Before, d.After)) })
+	d.preparation.Do(func() { d.prepared = rrdp.PrepareDelta(d.Before, d.After) })
 	return d.prepared
 }
 
-// document is an rrdp.Document or an rrdp.MergedDelta.
+// document is an rrdp.Document, an rrdp.MergedDelta or an rrdp.CompactDelta.
 type document interface {
 	Encode(io.Writer) error
 	EstimateCost(minObjectBytes int) int

@@ -90,7 +90,6 @@ func writeContent(writer http.ResponseWriter, contentType string, content []byte
 }
 
 func writeDocument(writer http.ResponseWriter, content document, isAuthenticated bool) {
-	writer.Header().Set("Content-Type", xmlContentType)
 	// The deadline keeps a client that does not read from retaining an old state.
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
 	if isAuthenticated {
@@ -147,6 +146,7 @@ func (s *rrdpServer) newFileHandler(build func(*state, uint64) *rrdp.Document) e
 		if err != nil {
 			return err
 		}
+		writer.Header().Set("Content-Type", xmlContentType)
 		writer.Header().Set("Cache-Control", "max-age=86400, immutable")
 		return s.downloads.serveDocument(writer, request, func() document {
 			serial, err := strconv.ParseUint(request.PathValue("serial"), 10, 64)
@@ -193,6 +193,13 @@ func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Reque
 	s.detectRollback(request, cursor.Position, current.Position)
 	return s.downloads.serveDocument(writer, request, func() document {
 		content, isSnapshot := current.buildUpdate(cursor)
+		writer.Header().Set("Content-Type", xmlContentType)
+		if merged, isDelta := content.(*rrdp.MergedDelta); isDelta && query.Has(rrdp.ParameterCompact) {
+			if compact, isCompact := merged.ToCompact(); isCompact {
+				content = compact
+				writer.Header().Set("Content-Type", rrdp.CompactContentType)
+			}
+		}
 		known, notices := query.Get(rrdp.ParameterEndedOrigins), s.endedOrigins.getValue(current, records, buildEndedOrigins)
 		notices = s.signingStops.addStops(notices, &current.Ledger, s.replica.cycle, s.replica.clock.GetTime())
 		if query.Has(rrdp.ParameterNotices) {

@@ -27,6 +27,7 @@ func BenchmarkMergedUpdate(b *testing.B) {
 	}
 	for b.Loop() {
 		update, _ := current.buildUpdate(cursor)
-		_ = update.Encode(io.Discard)
+		compact, _ := update.(*rrdp.MergedDelta).ToCompact()
+		_ = compact.Encode(io.Discard)
 	}
 }

@@ -215,7 +215,8 @@ func (c *Client) fetchUpdate(ctx context.Context, attempt failover.Attempt, curs
 
 func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cursor Cursor) (*Update, error) {
 	update := &Update{ReadAt: clock.Now()}
-	url := fmt.Sprintf("%s%s?%s&%s=%d", attempt.BaseURL, PathUpdate, cursor.EncodeQuery(), ParameterEndedOrigins, c.notices.Version)
+	url := fmt.Sprintf("%s%s?%s&%s&%s=%d",
+		attempt.BaseURL, PathUpdate, cursor.EncodeQuery(), ParameterCompact, ParameterEndedOrigins, c.notices.Version)
 	if c.allowsRecentRead {
 		url += "&" + ParameterRecent
 	}
@@ -247,7 +248,11 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 	if err != nil {
 		return nil, err
 	}
-	document, err := DecodeDocument(attempt.TrackProgress(response.Body))
+	decode := DecodeDocument
+	if response.Header.Get("Content-Type") == CompactContentType {
+		decode = func(source io.Reader) (*Document, error) { return decodeCompactDelta(source, c.objects) }
+	}
+	document, err := decode(attempt.TrackProgress(response.Body))
 	if err != nil {
 		return nil, err
 	}

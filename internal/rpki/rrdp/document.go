@@ -60,8 +60,7 @@ func (d *Document) Encode(destination io.Writer) error {
 	}
 	return writeDocument(destination, root, d.SessionID, d.Serial, func(writer *bufio.Writer) error {
 		for _, change := range d.Changes {
-			writeStartTag(writer, change)
-			if err := writeRemainder(writer, change); err != nil {
+			if err := writeElement(writer, change); err != nil {
 				return err
 			}
 		}
@@ -97,17 +96,13 @@ func getElementName(change publication.Change) string {
 	return "publish"
 }
 
-func writeStartTag(writer *bufio.Writer, change publication.Change) {
+func writeElement(writer *bufio.Writer, change publication.Change) error {
 	_, _ = writer.WriteString("<" + getElementName(change))
 	writeAttribute(writer, "uri", change.URI)
 	if change.OldHash != "" {
 		writeAttribute(writer, "hash", change.OldHash)
 	}
 	_ = writer.WriteByte('>')
-}
-
-// writeRemainder writes the content and the end tag.
-func writeRemainder(writer *bufio.Writer, change publication.Change) error {
 	encoder := base64.NewEncoder(base64.StdEncoding, writer)
 	_, _ = encoder.Write(change.Content)
 	_ = encoder.Close()

@@ -43,7 +43,10 @@ const ParameterEndedOrigins = "ended_origins"
 // ParameterRecent, in a query of PathUpdate, lets a replica that is past the cursor rely on its last quorum-confirmed read.
 const ParameterRecent = "recent"
 
-// ParameterNotices is the same for a cache of release 0.3.0, which gets every list.
+// ParameterCompact, in a query of PathUpdate, lets the replica send a CompactDelta.
+const ParameterCompact = "compact"
+
+// ParameterNotices is ParameterEndedOrigins for a cache of release 0.3.0, which gets every list.
 const ParameterNotices = "notices"
 
 // MaxWait is the longest duration of a long-poll.

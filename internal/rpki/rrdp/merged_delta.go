@@ -2,52 +2,35 @@ package rrdp
 
 import (
 	"bufio"
-	"bytes"
 	"io"
 
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
-// maxPreparedBytes bounds the objects of a PreparedDelta that keeps its base64. A larger one is encoded for each client.
-const maxPreparedBytes = 1 << 20
-
-// PreparedDelta is the changes of one serial, hashed and encoded once for all clients. It is immutable.
-type PreparedDelta struct{ changes []preparedChange }
+// PreparedDelta is the changes of one serial, hashed and compressed once for all clients. It is immutable.
+type PreparedDelta struct {
+	changes []preparedChange
+	// block is the result of encodeBlock.
+	block []byte
+}
 
 type preparedChange struct {
 	publication.Change
 	// newHash is empty for a withdrawal.
 	newHash string
-	// startTag and remainder are the element. remainder is nil above maxPreparedBytes.
-	startTag, remainder []byte
 }
 
-// PrepareDelta retains changes.
-func PrepareDelta(changes []publication.Change) *PreparedDelta {
-	byteCount := 0
-	for _, change := range changes {
-		byteCount += len(change.Content)
-	}
-	var text bytes.Buffer
-	writer := bufio.NewWriter(&text)
-	takeText := func() []byte {
-		_ = writer.Flush() // A bytes.Buffer accepts every write.
-		defer text.Reset()
-		return bytes.Clone(text.Bytes())
-	}
+// PrepareDelta returns the changes from the objects before to the objects after, which it retains.
+func PrepareDelta(before, after map[string][]byte) *PreparedDelta {
+	changes := publication.DiffObjects(before, after)
 	prepared := make([]preparedChange, len(changes))
 	for index, change := range changes {
-		writeStartTag(writer, change)
-		prepared[index] = preparedChange{Change: change, startTag: takeText()}
+		prepared[index].Change = change
 		if len(change.Content) > 0 {
 			prepared[index].newHash = publication.HashObject(change.Content)
 		}
-		if byteCount <= maxPreparedBytes {
-			_ = writeRemainder(writer, change)
-			prepared[index].remainder = takeText()
-		}
 	}
-	return &PreparedDelta{prepared}
+	return &PreparedDelta{prepared, encodeBlock(changes, before)}
 }
 
 // MergedDelta is one delta with the effect of consecutive ones, which end at Serial.
@@ -82,23 +65,13 @@ func (d *MergedDelta) listSpans() []changeSpan {
 
 // Encode streams the delta, whose elements are in no particular order.
 func (d *MergedDelta) Encode(destination io.Writer) error {
-	return writeDocument(destination, "delta", d.SessionID, d.Serial, func(writer *bufio.Writer) (err error) {
+	return writeDocument(destination, "delta", d.SessionID, d.Serial, func(writer *bufio.Writer) error {
 		for _, span := range d.listSpans() {
-			first, last := span.first, span.last
-			switch {
-			case first.OldHash == last.newHash:
+			if span.first.OldHash == span.last.newHash {
 				continue
-			case first == last:
-				_, _ = writer.Write(last.startTag)
-			default:
-				writeStartTag(writer, publication.Change{URI: last.URI, OldHash: first.OldHash, Content: last.Content})
 			}
-			if last.remainder == nil {
-				err = writeRemainder(writer, last.Change)
-			} else {
-				_, err = writer.Write(last.remainder)
-			}
-			if err != nil {
+			change := publication.Change{URI: span.last.URI, OldHash: span.first.OldHash, Content: span.last.Content}
+			if err := writeElement(writer, change); err != nil {
 				return err
 			}
 		}

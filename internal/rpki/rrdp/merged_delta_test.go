@@ -11,14 +11,10 @@ import (
 )
 
 func TestMergedDeltaStreamsALargePart(t *testing.T) {
-	large := bytes.Repeat([]byte{1}, maxPreparedBytes+1)
+	large := bytes.Repeat([]byte{1}, maxBlockBytes+1)
 	versions := []map[string][]byte{{"a": {1}, "b": {2}}, {"a": {3}, "c": {4}}, {"a": large, "b": {2}, "d": {5}}}
-	merged := MergedDelta{SessionID: "session", Serial: 3}
-	for index, objects := range versions[1:] {
-		merged.Parts = append(merged.Parts, PrepareDelta(publication.DiffObjects(versions[index], objects)))
-	}
 	var text bytes.Buffer
-	require.NoError(t, merged.Encode(&text))
+	require.NoError(t, mergeVersions(versions...).Encode(&text))
 	expected := &Document{SessionID: "session", Serial: 3, Changes: publication.DiffObjects(versions[0], versions[2])}
 	require.Equal(t, expected, testutil.Must(DecodeDocument(&text)))
 }
