@@ -18,6 +18,13 @@ func (s *state) getMemberRevision(asn uint32) memberRevision {
 	}
 }
 
+// isProposalCurrent reports whether proposal, which was built on view, has a revision and the same inputs in the latest view.
+func (r *replica) isProposalCurrent(view *replicaView, proposal *command) bool {
+	latest := r.view.Load().state
+	return proposal.ExpectedRevision != nil && *proposal.ExpectedRevision == latest.getMemberRevision(proposal.ASN) &&
+		latest.Publishers[proposal.ASN] == view.state.Publishers[proposal.ASN] && view.leadership.Err() == nil
+}
+
 // addExpectedRevision reports whether the revision covers proposal, which was built on s. It covers neither the federation's writes,
 // nor the quotas that members share.
 func (s *state) addExpectedRevision(proposal *command) bool {

@@ -51,47 +51,58 @@ func convertSeconds(seconds float64) time.Duration {
 	return time.Duration(min(seconds, rrdp.MaxWait.Seconds()) * float64(time.Second))
 }
 
-// readAfterLongPoll is readConfirmed once hasNews accepts a state, or wait has passed. It ends early on a replica
-// that has lost its quorum, so that the client moves to another.
-func (r *replica) readAfterLongPoll(ctx context.Context, wait time.Duration, hasNews func(*state) bool) (*replicaView, error) {
-	return r.readAfterWatch(ctx, wait, hasNews, watchNothing)
+// longPoll describes what a request waits for.
+type longPoll struct {
+	wait    time.Duration
+	hasNews func(*state) bool
+	// member, if set, is the only network whose publisher and ledger entries hasNews reads.
+	member *uint32
+	// watchOther, if set, reports the changes of something outside the state that hasNews reads.
+	watchOther func() <-chan struct{}
 }
 
-func watchNothing() <-chan struct{} { return nil }
+// readAfterLongPoll is readConfirmed once poll has news, or its wait has passed. It ends early on a replica
+// that has lost its quorum, so that the client moves to another.
+func (r *replica) readAfterLongPoll(ctx context.Context, poll longPoll) (*replicaView, error) {
+	if view, isConfirmed, err := r.waitForNews(ctx, poll); isConfirmed || err != nil {
+		return view, err
+	}
+	return r.readConfirmed(ctx)
+}
 
 // readLaterState is readAfterLongPoll for a hasNews that, within epoch, accepts only a state that is ahead of the client.
 // That needs no confirmation: every applied state is committed, and the client polls again.
-func (r *replica) readLaterState(ctx context.Context, wait time.Duration, epoch uint64, hasNews func(*state) bool) (*replicaView, error) {
-	view, isConfirmed, err := r.waitForNews(ctx, wait, hasNews, watchNothing)
-	if isConfirmed || err != nil || wait > 0 && hasLeader(view) && view.state.Position.Epoch == epoch && view.state.hasLedger() {
+func (r *replica) readLaterState(ctx context.Context, epoch uint64, poll longPoll) (*replicaView, error) {
+	view, isConfirmed, err := r.waitForNews(ctx, poll)
+	if isConfirmed || err != nil || poll.wait > 0 && hasLeader(view) && view.state.Position.Epoch == epoch && view.state.hasLedger() {
 		return view, err
 	}
 	return r.readConfirmed(ctx)
 }
 
-// readAfterWatch is readAfterLongPoll for a hasNews that also depends on something outside the state, whose changes watch reports.
-func (r *replica) readAfterWatch(
-	ctx context.Context, wait time.Duration, hasNews func(*state) bool, watch func() <-chan struct{},
-) (*replicaView, error) {
-	if view, isConfirmed, err := r.waitForNews(ctx, wait, hasNews, watch); isConfirmed || err != nil {
-		return view, err
+// waitForNews returns a confirmed view once poll.wait has passed. Any other view has news or no leader, unless poll.wait is 0.
+func (r *replica) waitForNews(ctx context.Context, poll longPoll) (view *replicaView, isConfirmed bool, err error) {
+	if poll.wait <= 0 {
+		return r.view.Load(), false, nil
 	}
-	return r.readConfirmed(ctx)
-}
-
-// waitForNews returns a confirmed view once wait has passed. Any other view has news or no leader, unless wait is 0.
-func (r *replica) waitForNews(
-	ctx context.Context, wait time.Duration, hasNews func(*state) bool, watch func() <-chan struct{},
-) (view *replicaView, isConfirmed bool, err error) {
-	changed := watch()
-	timeout := time.NewTimer(min(wait, rrdp.MaxWait))
+	timeout := time.NewTimer(min(poll.wait, rrdp.MaxWait))
 	defer timeout.Stop()
-	read := &sharedRead{}
-	for view = r.view.Load(); wait > 0 && hasLeader(view) && !hasNews(view.state); view = r.view.Load() {
+	for read := (&sharedRead{}); ; {
+		var stateChanged, otherChanged <-chan struct{}
+		if poll.member != nil {
+			stateChanged = r.memberSignals.watchMember(*poll.member)
+		}
+		if poll.watchOther != nil {
+			otherChanged = poll.watchOther()
+		}
+		if view = r.view.Load(); !hasLeader(view) || poll.hasNews(view.state) {
+			return view, false, nil
+		} else if poll.member == nil {
+			stateChanged = view.replaced
+		}
 		select {
-		case <-view.replaced:
-		case <-changed:
-			changed = watch()
+		case <-stateChanged:
+		case <-otherChanged:
 		case <-timeout.C:
 			read = r.joinSharedRead()
 		case <-read.done:
@@ -100,5 +111,4 @@ func (r *replica) waitForNews(
 			return nil, false, r.explainUnavailability()
 		}
 	}
-	return view, false, nil
 }

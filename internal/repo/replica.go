@@ -60,6 +60,7 @@ type replica struct {
 	rates            writeRates
 	presence         caPresence
 	sharedReads      readScheduler
+	memberSignals    memberSignals
 	lastConfirmation atomic.Pointer[confirmation]
 	reportStream     reportStream
 	isDiskFailing    atomic.Bool
@@ -277,6 +278,7 @@ func (r *replica) replaceView(next *replicaView) {
 	next.replaced = make(chan struct{})
 	r.view.Store(next)
 	close(previous.replaced)
+	r.memberSignals.signalChanges(previous, next)
 }
 
 // computeRetainedCount returns how many log entries stay in memory for lagging replicas. Keeping none

@@ -143,7 +143,7 @@ func (r *replica) commitFromView(
 			var hasWaited bool
 			if slot, hasWaited = r.proposalQueue.acquireSlot(ctx, proposal.ASN, proposal.classifyWrite()); slot == nil {
 				return nil, r.explainUnavailability()
-			} else if hasWaited {
+			} else if hasWaited && !r.isProposalCurrent(view, proposal) {
 				continue // Another replica may have committed the same request meanwhile.
 			}
 		}

@@ -50,14 +50,16 @@ func (s *writeServer) watchMembers(request *http.Request, watch api.MemberWatch)
 	for asn := range watch.Versions.IterateVersions() {
 		defer s.replica.presence.trackRead(request.Context(), asn)()
 	}
-	view, err := s.replica.readAfterWatch(request.Context(), convertSeconds(watch.WaitSeconds), func(current *state) bool {
+	poll := longPoll{wait: convertSeconds(watch.WaitSeconds), watchOther: s.renewals.WatchSubmissions}
+	poll.hasNews = func(current *state) bool {
 		changes, err := s.listMemberChanges(current, watch)
 		// A standby watches no member, but states the ledger's position to operators.
 		isLedgerNews := len(watch.Versions) == 0 && changes.LedgerPosition != watch.LedgerPosition
 		watch.LedgerPosition = selectReadPosition(watch, changes)
 		return err != nil || len(changes.Versions) > 0 || isLedgerNews ||
 			changes.TrustHash != watch.TrustHash || changes.HostingLease != watch.HostingLease
-	}, s.renewals.WatchSubmissions)
+	}
+	view, err := s.replica.readAfterLongPoll(request.Context(), poll)
 	if err != nil {
 		return api.MemberChanges{}, err
 	}

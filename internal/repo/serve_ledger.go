@@ -182,12 +182,15 @@ func (r *replica) readLedgerPage(request *http.Request, read api.LedgerRead) (pa
 		defer r.presence.trackRead(request.Context(), caller.ASN)()
 	}
 	unread := read.Query
-	wait := convertSeconds(read.WaitSeconds)
-	current, err := requireLedger(r.readLaterState(request.Context(), wait, read.Epoch, func(current *state) bool {
+	poll := longPoll{wait: convertSeconds(read.WaitSeconds), hasNews: func(current *state) bool {
 		entries, next := current.Ledger.ListEntries(unread, 1)
 		unread.After = max(unread.After, next)
 		return len(entries) > 0 || !current.hasLedger() || current.Position.Epoch != read.Epoch
-	}))
+	}}
+	if read.Member != 0 {
+		poll.member = &read.Member
+	}
+	current, err := requireLedger(r.readLaterState(request.Context(), read.Epoch, poll))
 	if errors.Is(err, errNoLedger) && read.Epoch != 0 {
 		r.isUpgradeLost.Store(true)
 	}

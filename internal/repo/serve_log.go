@@ -41,9 +41,10 @@ func (r *replica) readLog(request *http.Request, read api.LogRead) (api.LogPage,
 	if err := checkLogHolder(request, read.Log); err != nil {
 		return api.LogPage{}, err
 	}
-	view, err := r.readAfterLongPoll(request.Context(), convertSeconds(read.WaitSeconds), func(current *state) bool {
+	poll := longPoll{wait: convertSeconds(read.WaitSeconds), member: &read.Log.ASN, hasNews: func(current *state) bool {
 		return !read.IsCurrent(current.getLog(read.Log).Chain, current.Position.Epoch)
-	})
+	}}
+	view, err := r.readAfterLongPoll(request.Context(), poll)
 	if err != nil {
 		return api.LogPage{}, err
 	}

@@ -248,9 +248,9 @@ func (s *rrdpServer) waitForChange(request *http.Request) (model.Position, error
 		return model.Position{}, httpapi.Errorf(http.StatusBadRequest, "timeout: %w", err)
 	}
 	after := rrdp.ParseCursor(query).Position
-	view, err := s.replica.readLaterState(request.Context(), timeout, after.Epoch, func(current *state) bool {
+	view, err := s.replica.readLaterState(request.Context(), after.Epoch, longPoll{wait: timeout, hasNews: func(current *state) bool {
 		return current.Position.Compare(after) > 0
-	})
+	}})
 	if err != nil {
 		return model.Position{}, err
 	}

@@ -66,6 +66,7 @@ func NewServer(store *Store, options Options) *Server {
 	verifier := feed.Verifier{
 		Credentials: options.Credentials, ReplicaCount: len(options.ListPeers()) + 1, GetRetiredNames: options.GetRetiredNames,
 	}
+	store.getState = options.GetState
 	server := &Server{Store: store, options: options, verifier: verifier}
 	for range options.ListPeers() {
 		server.readers = append(server.readers, feed.NewReader(options.Client, verifier, server))
@@ -177,28 +178,4 @@ func (s *Server) readPage(request *http.Request) (page revocation.Page, err erro
 	}
 	page.HasMore, page.Records, page.Time = page.Next != log.GetEnd(), encodeRecords(nil, records), s.options.GetTime()
 	return page, nil
-}
-
-// waitForUrgentRecord returns the log once it has an urgent record after cursors, or after wait.
-// It does not wait if no cursor is of the log, as after a rollback.
-func (s *Server) waitForUrgentRecord(ctx context.Context, cursors []revocation.Cursor, wait time.Duration) *revocation.Log {
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
-	log, changed := s.watchLog()
-	cursor := log.SelectCursor(cursors...)
-	for slices.Contains(cursors, cursor) && ctx.Err() == nil {
-		var records []*revocation.Record
-		records, cursor = log.ListChanges(cursor, time.Time{})
-		isUrgent := func(record *revocation.Record) bool { return isUrgentRecord(s.options.GetState().Ledger, record) }
-		if cursor != log.GetEnd() || slices.ContainsFunc(records, isUrgent) {
-			break
-		}
-		cursors = []revocation.Cursor{cursor}
-		select {
-		case <-ctx.Done():
-		case <-changed:
-		}
-		log, changed = s.watchLog()
-	}
-	return log
 }

@@ -3,10 +3,12 @@
 package revocations
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,11 +26,16 @@ const (
 // Store is the union of every record that the replica has seen. Only a start removes any. It is safe for concurrent use.
 type Store struct {
 	file *durable.AppendFile
+	// getState is Options.GetState once the store has a server.
+	getState func() *State
 
 	mutex sync.Mutex
 	log   *revocation.Log
 	// changed is closed and replaced when log changes.
 	changed chan struct{}
+	// urgentLength is the length of log after its last urgent record. urgentChanged is closed and replaced when that changes.
+	urgentLength  uint64
+	urgentChanged chan struct{}
 }
 
 // OpenStore reads the records in directory. The ledger and the other replicas supply those of a damaged end of the file again.
@@ -65,7 +72,11 @@ func OpenStore(directory string, committed *ledger.State, logger *slog.Logger) (
 		}
 		file.ReplaceFrames(frames...)
 	}
-	return &Store{file: file, log: revocation.NewLog(groups...), changed: make(chan struct{})}, nil
+	log := revocation.NewLog(groups...)
+	store := &Store{file: file, log: log, changed: make(chan struct{}), urgentChanged: make(chan struct{})}
+	store.getState = func() *State { return &State{Ledger: committed} }
+	store.urgentLength = log.GetEnd().Length
+	return store, nil
 }
 
 // isLasting reports whether record has a use after its expiry: ListMissingEntries restores it.
@@ -96,6 +107,10 @@ func (s *Store) watchLog() (*revocation.Log, <-chan struct{}) {
 
 // addRecords passes records to the readers at once, and queues them for the disk.
 func (s *Store) addRecords(records []*revocation.Record) {
+	if len(records) == 0 {
+		return
+	}
+	state := s.getState()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	next, changed := s.log.AppendRecords(records)
@@ -106,6 +121,26 @@ func (s *Store) addRecords(records []*revocation.Record) {
 	s.log = next
 	close(s.changed)
 	s.changed = make(chan struct{})
+	if slices.ContainsFunc(changed, func(record *revocation.Record) bool { return isUrgentRecord(state.Ledger, record) }) {
+		close(s.urgentChanged)
+		s.urgentLength, s.urgentChanged = next.GetEnd().Length, make(chan struct{})
+	}
+}
+
+// waitForUrgentRecord returns the log once it has an urgent record after cursors, or after wait.
+// It does not wait if no cursor is of the log, as after a rollback.
+func (s *Store) waitForUrgentRecord(ctx context.Context, cursors []revocation.Cursor, wait time.Duration) *revocation.Log {
+	s.mutex.Lock()
+	cursor, urgentLength, urgentChanged := s.log.SelectCursor(cursors...), s.urgentLength, s.urgentChanged
+	s.mutex.Unlock()
+	if wait > 0 && cursor.Length >= urgentLength && slices.Contains(cursors, cursor) {
+		select {
+		case <-ctx.Done():
+		case <-time.After(wait):
+		case <-urgentChanged:
+		}
+	}
+	return s.GetLog()
 }
 
 // AddBatch implements feed.Holder.
