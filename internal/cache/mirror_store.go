@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -48,6 +49,9 @@ type mirrorStore struct {
 
 	// saved is the content of the file, once its queue is empty.
 	saved rrdp.Mirror
+	// savedBytes is the size of the URIs and objects of saved.
+	savedBytes int
+	encoder    mirrorEncoder
 }
 
 // openMirrorStore returns a usable store, and the mirror that precedes any damage, even with an error.
@@ -58,7 +62,7 @@ func openMirrorStore(path string) (*mirrorStore, rrdp.Mirror, error) {
 		var changes rrdp.Mirror
 		if decodeErr := gob.NewDecoder(bytes.NewReader(frame)).Decode(&changes); decodeErr != nil {
 			err = decodeErr
-			file.ReplaceFrames(encodeMirror(s.saved))
+			file.ReplaceFrames(s.encoder.encodeMirror(s.saved))
 			break
 		}
 		s.applyChanges(changes)
@@ -75,17 +79,43 @@ func openMirrorStore(path string) (*mirrorStore, rrdp.Mirror, error) {
 	return s, mirror, err
 }
 
-func encodeMirror(mirror rrdp.Mirror) []byte {
-	var frame bytes.Buffer
-	_ = gob.NewEncoder(&frame).Encode(mirror) // It holds only numbers and bytes.
-	return frame.Bytes()
+// mirrorEncoder keeps its buffers between frames, since growing them costs more than the encoding. The zero value is ready for use.
+type mirrorEncoder struct {
+	encoder *gob.Encoder
+	output  bytes.Buffer
+	// typeDefinitions is what encoder has sent before its first value.
+	typeDefinitions []byte
+}
+
+// encodeMirror returns a gob stream of its own. A mirror holds only numbers and bytes, so it always encodes.
+func (e *mirrorEncoder) encodeMirror(mirror rrdp.Mirror) []byte {
+	if e.encoder == nil {
+		e.encoder = gob.NewEncoder(&e.output)
+		_ = e.encoder.Encode(rrdp.Mirror{})
+		first := bytes.Clone(e.output.Bytes())
+		e.output.Reset()
+		_ = e.encoder.Encode(rrdp.Mirror{})
+		e.typeDefinitions = first[:len(first)-e.output.Len()]
+	}
+	e.output.Reset()
+	_ = e.encoder.Encode(mirror)
+	frame := slices.Concat(e.typeDefinitions, e.output.Bytes())
+	if len(frame) > 2*targetMirrorFrameBytes {
+		*e = mirrorEncoder{}
+	}
+	return frame
 }
 
 func (s *mirrorStore) applyChanges(changes rrdp.Mirror) {
 	s.saved.Cursor, s.saved.SessionID = changes.Cursor, changes.SessionID
 	for uri, content := range changes.Objects {
-		if s.saved.Objects[uri] = content; len(content) == 0 {
+		if previous, exists := s.saved.Objects[uri]; exists {
+			s.savedBytes -= len(uri) + len(previous)
+		}
+		if len(content) == 0 {
 			delete(s.saved.Objects, uri)
+		} else {
+			s.saved.Objects[uri], s.savedBytes = content, s.savedBytes+len(uri)+len(content)
 		}
 	}
 }
@@ -119,11 +149,7 @@ func (s *mirrorStore) saveChanges() error {
 		return s.file.Flush()
 	}
 	s.applyChanges(changes)
-	byteCount := 0
-	for uri, content := range s.saved.Objects {
-		byteCount += len(uri) + len(content)
-	}
-	if s.file.GetSize() <= 2*byteCount+maxMirrorExcessBytes {
+	if s.file.GetSize() <= 2*s.savedBytes+maxMirrorExcessBytes {
 		if err := s.writeFrames(changes); !errors.Is(err, fs.ErrNotExist) { // An operator may delete the file at any time.
 			return err
 		}
@@ -137,7 +163,7 @@ func (s *mirrorStore) writeFrames(changes rrdp.Mirror) (err error) {
 	part, byteCount := map[string][]byte{}, 0
 	for uri, content := range changes.Objects {
 		if byteCount > targetMirrorFrameBytes {
-			s.file.AppendFrame(encodeMirror(rrdp.Mirror{Objects: part}))
+			s.file.AppendFrame(s.encoder.encodeMirror(rrdp.Mirror{Objects: part}))
 			if part, byteCount = map[string][]byte{}, 0; err == nil {
 				err = s.file.Flush()
 			}
@@ -145,7 +171,7 @@ func (s *mirrorStore) writeFrames(changes rrdp.Mirror) (err error) {
 		part[uri], byteCount = content, byteCount+len(uri)+len(content)
 	}
 	changes.Objects = part
-	s.file.AppendFrame(encodeMirror(changes))
+	s.file.AppendFrame(s.encoder.encodeMirror(changes))
 	return s.file.Flush()
 }
 

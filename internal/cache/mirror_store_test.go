@@ -133,11 +133,11 @@ func TestRestartedCacheKeepsTheKeysThatTheRepositoryHasLost(t *testing.T) {
 
 func FuzzOpenMirrorStore(f *testing.F) {
 	first := rrdp.Mirror{SessionID: "first", Objects: map[string][]byte{"uri": {1}}}
-	f.Add(encodeMirror(rrdp.Mirror{SessionID: "second", Objects: map[string][]byte{"uri": nil, "other": {2}}}))
+	f.Add(new(mirrorEncoder).encodeMirror(rrdp.Mirror{SessionID: "second", Objects: map[string][]byte{"uri": nil, "other": {2}}}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		path := filepath.Join(t.TempDir(), mirrorFileName)
 		store, _, _ := openMirrorStore(path)
-		store.file.ReplaceFrames(encodeMirror(first), frame)
+		store.file.ReplaceFrames(new(mirrorEncoder).encodeMirror(first), frame)
 		require.NoError(t, store.file.Flush())
 		if _, restored, err := openMirrorStore(path); err != nil {
 			require.Equal(t, first, restored)

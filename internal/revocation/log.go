@@ -114,6 +114,19 @@ func (l *Log) ListChanges(cursor Cursor, now time.Time) (records []*Record, next
 	return records, l.getCursor(index)
 }
 
+// ListRange returns, sorted, the latest record of each key that has changed after start, a cursor of l, and within the first
+// endLength versions. It omits those that have expired at now, and also returns the cursor of the end of that range.
+func (l *Log) ListRange(start Cursor, endLength uint64, now time.Time) (records []*Record, end Cursor) {
+	endLength = min(endLength, uint64(len(l.versions)))
+	for _, version := range l.versions[start.Length:endLength] {
+		if record := l.FindRecord(version.record.KeyID); !record.IsExpired(now) {
+			records = append(records, record)
+		}
+	}
+	slices.SortFunc(records, compareRecords)
+	return slices.Compact(records), l.getCursor(int(endLength))
+}
+
 // CountVersions returns how many versions of the record of the same key as record the log has.
 func (l *Log) CountVersions(record *Record) (count int) {
 	for _, version := range l.versions {

@@ -22,6 +22,8 @@ const (
 	ParameterCursor = "cursor"
 	// ParameterWait is the duration of a long-poll.
 	ParameterWait = "wait"
+	// ParameterSigned lets the replica set Page.Batches and Page.IsDeferred.
+	ParameterSigned = "signed"
 )
 
 // Request asks for the emergency revocation of a key of the caller's network, or of any key if the caller is the federation's.
@@ -92,6 +94,10 @@ func (b *Batch) GetSignedBytes() []byte {
 type Page struct {
 	// Records is the input of ParseRecords. It is one replica's claim, so it only tells the reader which Batch to request.
 	Records []byte `json:"records,omitempty"`
+	// Batches has the records of the part that Records lacks.
+	Batches []Batch `json:"batches,omitempty"`
+	// IsDeferred ends a long-poll without its many records, which the reader's other requests have mostly fetched. It must ask again.
+	IsDeferred bool `json:"deferred,omitempty"`
 	// Replica names the log, and Start and Next delimit the part.
 	Replica string `json:"replica"`
 	Start   Cursor `json:"start"`

@@ -328,19 +328,14 @@ func (c *Credentials) Sign(message []byte) (signature []byte, chain [][]byte, er
 // Verify checks a result of Sign against the federation root and returns the
 // signer. The caller decides whether that identity is authorized.
 func (c *Credentials) Verify(message, signature []byte, chain [][]byte) (Identity, error) {
-	certificates, err := parseChain(chain)
+	signer, err := c.getMaterial().verifySigner(chain)
 	if err != nil {
 		return Identity{}, err
 	}
-	signer, err := c.getMaterial().verifyChain(certificates)
-	if err != nil {
-		return Identity{}, err
-	}
-	key, ok := certificates[0].PublicKey.(*ecdsa.PublicKey)
-	if !ok || !ecdsa.VerifyASN1(key, hashMessage(message), signature) {
+	if signer.key == nil || !ecdsa.VerifyASN1(signer.key, hashMessage(message), signature) {
 		return Identity{}, errors.New("message signature does not verify")
 	}
-	return signer, nil
+	return signer.Identity, nil
 }
 
 func hashMessage(message []byte) []byte {

@@ -31,6 +31,7 @@ type trustStore struct {
 	// anchoredLeaves holds the digests of up to maxAnchoredLeafCount leaves that are known to descend from an active root.
 	anchoredLeaves    sync.Map
 	anchoredLeafCount atomic.Int32
+	signers           signerCache
 }
 
 type memberList struct {

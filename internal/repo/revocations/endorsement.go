@@ -54,15 +54,12 @@ func (s *Server) serveBatch(request *http.Request) (revocation.Batch, error) {
 			records = append(records, copyForBatch(record, isReplica(httpapi.GetCaller(request))))
 		}
 	}
-	own := claim{revocation.AppendReplicaRecords(nil, records), input.IsRetry}
 	if len(records) == 0 {
 		return revocation.Batch{}, nil
-	} else if s.verifier.CountRequiredSignatures() == 1 {
-		return feed.SignBatch(s.options.Credentials, revocation.Batch{Records: own.Records})
 	}
-	digest := fmt.Sprint(sha256.Sum256(own.Records), own.IsRetry)
+	digest := fmt.Sprint(sha256.Sum256(revocation.AppendReplicaRecords(nil, records)), input.IsRetry)
 	getBatch, _ := s.batches.LoadOrStore(digest, sync.OnceValue(func() revocation.Batch {
-		result := s.collectEndorsement(context.WithoutCancel(request.Context()), own, records)
+		result := s.signRecords(context.WithoutCancel(request.Context()), records, input.IsRetry)
 		if result.missingCount > 0 {
 			s.batches.Delete(digest)
 		} else {
@@ -86,6 +83,17 @@ func copyForBatch(record *revocation.Record, hasJustification bool) *revocation.
 		copied.Justification.Proof = ""
 	}
 	return &copied
+}
+
+// signRecords returns a batch without signatures if no peer signs any of records.
+func (s *Server) signRecords(ctx context.Context, records []*revocation.Record, isRetry bool) endorsement {
+	own := claim{revocation.AppendReplicaRecords(nil, records), isRetry}
+	if s.verifier.CountRequiredSignatures() > 1 {
+		return s.collectEndorsement(ctx, own, records)
+	} else if batch, err := feed.SignBatch(s.options.Credentials, revocation.Batch{Records: own.Records}); err == nil {
+		return endorsement{batch: batch}
+	}
+	return endorsement{missingCount: len(records)}
 }
 
 // collectEndorsement returns the first endorsement that covers records, which own encodes, or else the best one.

@@ -17,6 +17,9 @@ import (
 // maxWait is the longest duration of a long-poll.
 const maxWait = 20 * time.Second
 
+// maxLongPollRecordCount is the number of records above which a cache's long-poll gets revocation.Page.IsDeferred.
+const maxLongPollRecordCount = 64
+
 // Peer is another replica.
 type Peer struct{ Name, Address string }
 
@@ -50,7 +53,8 @@ type Server struct {
 	verifier feed.Verifier
 	limits   rateLimits
 	// batches maps the digest of a recent claim to a function that returns its revocation.Batch.
-	batches sync.Map
+	batches  sync.Map
+	segments segmentIndex
 	// readers has one element for each peer.
 	readers      []*feed.Reader
 	majorityRead majorityRead
@@ -164,6 +168,10 @@ func (s *Server) readPage(request *http.Request) (page revocation.Page, err erro
 	page.IsIntact = isReplica(httpapi.GetCaller(request)) && s.options.IsIntact()
 	log := s.waitForUrgentRecord(request.Context(), cursors, min(wait, maxWait))
 	page.Replica, page.Position, page.Start = s.options.Credentials.Identity().Name, s.options.GetPosition(), log.SelectCursor(cursors...)
+	if role := httpapi.GetCaller(request).Role; role == identity.RoleCache && query.Has(revocation.ParameterSigned) &&
+		page.Position != (model.Position{}) {
+		return s.completeSignedPage(request, page, log.GetEnd().Length, wait > 0)
+	}
 	encodeRecords, now := revocation.AppendRecords, s.options.GetTime()
 	if isReplica(httpapi.GetCaller(request)) {
 		encodeRecords, now = revocation.AppendReplicaRecords, time.Time{}
@@ -178,4 +186,22 @@ func (s *Server) readPage(request *http.Request) (page revocation.Page, err erro
 	}
 	page.HasMore, page.Records, page.Time = page.Next != log.GetEnd(), encodeRecords(nil, records), s.options.GetTime()
 	return page, nil
+}
+
+// completeSignedPage answers a request with revocation.ParameterSigned. endLength is that of the log at page.Position.
+func (s *Server) completeSignedPage(
+	request *http.Request, page revocation.Page, endLength uint64, isLongPoll bool,
+) (_ revocation.Page, err error) {
+	recordCount := 0
+	if page.IsDeferred = isLongPoll && endLength-page.Start.Length > maxLongPollRecordCount; !page.IsDeferred {
+		recordCount, err = s.addSegments(request.Context(), &page, endLength)
+	}
+	if err == nil {
+		err = s.limits.waitForQuota(request, recordCount)
+	}
+	if position := s.options.GetPosition(); position != (model.Position{}) { // The last segment may have later records.
+		page.Position = position
+	}
+	page.HasMore, page.Time = page.Next.Length < endLength, s.options.GetTime()
+	return page, err
 }

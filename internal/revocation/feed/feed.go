@@ -160,7 +160,7 @@ func (r *Reader) readPages(
 	ctx context.Context, baseURL string, wait time.Duration,
 ) (page revocation.Page, unsignedCount int, err error) {
 	progresses := r.getProgresses()
-	query := url.Values{}
+	query := url.Values{revocation.ParameterSigned: {""}}
 	for _, known := range progresses {
 		query.Add(revocation.ParameterCursor, known.remote.String())
 		if len(r.holder.GetLog().ListUncovered(known.unsigned)) > 0 {
@@ -179,7 +179,10 @@ func (r *Reader) readPages(
 		if page.Position != (model.Position{}) { // A replica that is cut off since its start has only its own clock.
 			r.setRepositoryClock(clock.NewRemote(page.Time, requestedAt, clock.Now()))
 		}
-		records, err := revocation.ParseRecords(page.Records)
+		if page.IsDeferred && wait > 0 {
+			return r.readPages(ctx, baseURL, 0)
+		}
+		records, err := r.receiveRecords(&page)
 		if err != nil {
 			return page, 0, err
 		}
@@ -196,13 +199,34 @@ func (r *Reader) readPages(
 		if r.setProgress(page.Replica, current); err != nil {
 			return page, 0, err
 		}
-		query = url.Values{revocation.ParameterCursor: {page.Next.String()}}
+		query = url.Values{revocation.ParameterCursor: {page.Next.String()}, revocation.ParameterSigned: {""}}
 	}
 	// A failure leaves the records to the next read: it must not keep the holder from using this one.
 	if current.local, err = r.returnMissingRecords(ctx, baseURL, current.local, received); err == nil {
 		r.setProgress(page.Replica, current)
 	}
 	return page, len(current.unsigned), nil
+}
+
+// receiveRecords gives the holder the batches of page that have enough signatures, and returns all records that page claims.
+func (r *Reader) receiveRecords(page *revocation.Page) ([]*revocation.Record, error) {
+	claimed, err := revocation.ParseRecords(page.Records)
+	for index := 0; index < len(page.Batches) && err == nil; index++ {
+		var records []*revocation.Record
+		records, err = revocation.ParseRecords(page.Batches[index].Records)
+		if claimed = append(claimed, records...); len(r.holder.GetLog().ListUncovered(records)) > 0 {
+			r.addVerifiedBatch(page.Batches[index])
+		}
+	}
+	return claimed, err
+}
+
+// addVerifiedBatch ignores a refused batch, which is asked for again. The read must succeed, since it may bring the TLS root
+// of the second signer.
+func (r *Reader) addVerifiedBatch(batch revocation.Batch) {
+	if records, err := r.verifier.VerifyBatch(batch); err == nil {
+		r.holder.AddBatch(batch, records)
+	}
 }
 
 // fetchBatches gives the holder those of claimed that have enough signatures, and returns the others, also with an error.
@@ -230,10 +254,7 @@ func (r *Reader) fetchBatch(ctx context.Context, baseURL string, request revocat
 	if err := r.client.Post(ctx, baseURL+revocation.PathBatch, request, &batch); err != nil {
 		return err
 	}
-	// A refused batch is asked for again. The read must succeed, since it may bring the TLS root of the second signer.
-	if records, err := r.verifier.VerifyBatch(batch); err == nil {
-		r.holder.AddBatch(batch, records)
-	}
+	r.addVerifiedBatch(batch)
 	return nil
 }
 
