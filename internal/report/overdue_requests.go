@@ -13,7 +13,9 @@ import (
 // overdueDelay is how long a request may outlast its long-poll before it counts as overdue. It is below a client's hedge delay.
 const overdueDelay = time.Second
 
-var errOverdue = httpapi.Errorf(http.StatusServiceUnavailable, "the leader is overloaded: this caller has an overdue request")
+var errOverdue = &httpapi.Error{
+	Status: http.StatusServiceUnavailable, Message: "the leader is overloaded: this caller has an overdue request", IsOverloaded: true,
+}
 
 type requestSource struct {
 	caller identity.Identity

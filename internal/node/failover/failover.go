@@ -174,6 +174,7 @@ type outcome[Result any] struct {
 // Call returns the first successful result of send. It adds an attempt on the next replica
 // whenever one fails, or none has made progress for expectedDelay plus the hedge delay.
 // A response that keeps arriving competes with one further replica after each timeout, and an upload does so briefly.
+// After httpapi.IsOverloaded it tries no further replica, and waits for its earlier attempts while that refusal repeats.
 // Attempts run concurrently; all have returned when Call returns.
 func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Duration,
 	send func(context.Context, Attempt) (Result, error),
@@ -212,11 +213,13 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 		return true
 	}
 	var failures []error
-	isShortRequest := expectedDelay < group.hedgeDelay
+	isShortRequest, isOverloaded := expectedDelay < group.hedgeDelay, false
 	for startAttempt(); len(failures) < replicaCount; {
 		delay := group.computeHedgeDelay()
 		if len(started) == replicaCount {
 			delay = group.timeout
+		} else if isOverloaded {
+			delay = max(delay, group.timeout/4)
 		}
 		select {
 		case finished := <-outcomes:
@@ -236,8 +239,16 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 			if final, isFinal := errors.AsType[finalError](finished.err); isFinal {
 				return result, final.error
 			}
+			isOverloaded = httpapi.IsOverloaded(finished.err)
+			isLast, hasOthers := finished.index == (firstIndex+len(started)-1)%replicaCount, len(started)-len(failures) > 1
+			if isOverloaded && isLast && hasOthers {
+				started = started[:len(started)-1] // The next attempt asks the same replica, in case the earlier answer is lost.
+				continue
+			}
 			failures = append(failures, fmt.Errorf("%s: %w", group.baseURLs[finished.index], finished.err))
-			if !finished.wasCancelled {
+			if isOverloaded && !hasOthers {
+				return result, errors.Join(failures...)
+			} else if !finished.wasCancelled && !isOverloaded {
 				startAttempt()
 			}
 		case <-progress:
@@ -255,7 +266,7 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 		case <-uploadTrialEnd:
 			cancelSlowerUpload(started)
 		case <-time.After(expectedDelay + delay):
-			if !startAttempt() {
+			if isOverloaded = false; !startAttempt() {
 				return result, errors.Join(append(failures, fmt.Errorf("no repository replica answered within %s", expectedDelay+delay))...)
 			}
 		case <-ctx.Done():

@@ -18,6 +18,8 @@ const maxErrorBytes = 64 << 10
 type Error struct {
 	Status  int    `json:"-"`
 	Message string `json:"error"`
+	// IsOverloaded means that the leader is still working on an earlier request of the caller, so every replica would refuse this one.
+	IsOverloaded bool `json:"overloaded,omitempty"`
 }
 
 // Errorf returns an *Error with the given status.
@@ -37,6 +39,12 @@ func GetStatus(err error) int {
 	return 0
 }
 
+// IsOverloaded reports whether err's chain has an *Error with IsOverloaded.
+func IsOverloaded(err error) bool {
+	apiError, ok := errors.AsType[*Error](err)
+	return ok && apiError.IsOverloaded
+}
+
 // WriteError sends err with its own status, 400 for a config.InputError, or 500.
 func WriteError(writer http.ResponseWriter, err error) {
 	status := GetStatus(err)
@@ -49,7 +57,7 @@ func WriteError(writer http.ResponseWriter, err error) {
 	if record, isWrite := writer.(*writeRecord); isWrite {
 		record.errorText = err.Error()
 	}
-	WriteJSON(writer, status, Error{Message: err.Error()})
+	WriteJSON(writer, status, Error{Message: err.Error(), IsOverloaded: IsOverloaded(err)})
 }
 
 // ReadError returns the *Error of a response that reports a failure.
