@@ -134,6 +134,7 @@ func ParseROA(der []byte) (*ROA, error) {
 	return roa, nil
 }
 
+// parseContent also checks the prefixes against r.Certificate, unless that is nil.
 func (r *ROA) parseContent(content []byte) error {
 	var families cryptobyte.String
 	body, ok := readOnlyElement(content, asn1.SEQUENCE)
@@ -173,7 +174,7 @@ func (r *ROA) readPayload(entries *cryptobyte.String, kind resourceKind) error {
 		return errMalformedROA
 	}
 	payload := ROAPayload{encodeOctets(addresses.first), r.ASN, uint8(length), uint8(maxLength), kind == kindIPv6}
-	if !r.Certificate.Resources.sets[kind].containsRange(addresses) {
+	if r.Certificate != nil && !r.Certificate.Resources.sets[kind].containsRange(addresses) {
 		return fmt.Errorf("ROA prefix %s is outside its certificate's resources", payload.GetPrefix())
 	}
 	r.Payloads = append(r.Payloads, payload)

@@ -31,10 +31,8 @@ func appendChanges(changes []payloadChange, objects, excluded map[[sha256.Size]b
 		if excluded[hash] != nil {
 			continue
 		}
-		if roa, err := ParseROA(content); err == nil { // These bytes have parsed before.
-			for _, payload := range roa.Payloads {
-				changes = append(changes, payloadChange{payload, delta})
-			}
+		for _, payload := range listROAPayloads(content) {
+			changes = append(changes, payloadChange{payload, delta})
 		}
 	}
 	return changes
