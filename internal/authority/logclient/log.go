@@ -98,6 +98,9 @@ type Log[State any] struct {
 	// commitSlot holds a value during each commit.
 	commitSlot chan struct{}
 	outbox     outboxWriter
+	// isUrgent is the last argument of SetUrgent.
+	isUrgent           atomic.Bool
+	waitingCommitCount atomic.Int32
 }
 
 // Open returns a Log whose view is the copy on disk. It does not contact the repository.
@@ -186,12 +189,10 @@ func (l *Log[State]) Commit(ctx context.Context, buildChange func(View[State]) (
 func (l *Log[State]) commitSnapshot(
 	ctx context.Context, buildChange func(*snapshot[State]) (Change[State], error),
 ) (result Result[State], err error) {
-	select {
-	case l.commitSlot <- struct{}{}:
-		defer func() { <-l.commitSlot }()
-	case <-ctx.Done():
-		return result, ctx.Err()
+	if err := l.acquireCommitSlot(ctx); err != nil {
+		return result, err
 	}
+	defer func() { <-l.commitSlot }()
 	for needsRead := !l.copy.getSnapshot().view.IsRead; ; {
 		base := l.copy.getSnapshot()
 		if needsRead {
@@ -237,7 +238,7 @@ func (l *Log[State]) writeChange(
 	} else if !write.NeedsLease() {
 		return Result[State]{View: base.view}, false, nil
 	}
-	answer, err := (*l.repository.Load()).WriteLog(ctx, write)
+	answer, err := l.sendWrite(ctx, write)
 	switch {
 	case err != nil || answer.IsConflict:
 	case answer.LedgerRefusal != nil:
