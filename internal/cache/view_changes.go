@@ -51,7 +51,8 @@ func listKeyASNs(keys []rpki.RouterKey) (asns []uint32) {
 // updateRetiredKeys returns rtr.Data.RetiredKeys for records. previous is that for records without added.
 func updateRetiredKeys(previous []rtr.RetiredKey, records revocation.Set, added []*revocation.Record) []rtr.RetiredKey {
 	revokedAfter := time.Now().Add(-ledger.RetiredKeyRetention)
-	if len(added) == len(records) || slices.ContainsFunc(previous, func(key rtr.RetiredKey) bool { return !key.RevokedAt.After(revokedAfter) }) {
+	isOutdated := func(key rtr.RetiredKey) bool { return !key.RevokedAt.After(revokedAfter) }
+	if len(added) == len(records) || slices.ContainsFunc(previous, isOutdated) {
 		return rtr.ListRetiredKeys(records, revokedAfter)
 	}
 	var asns []uint32
