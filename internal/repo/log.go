@@ -149,13 +149,14 @@ func (s *state) applyLogCommand(whole *command) *state {
 	next.Publishers = copyMap(s.Publishers)
 	next.Publishers[whole.ASN] = &owner
 	result := &next
+	reuseCopy := func(publishers map[uint32]*publisher) map[uint32]*publisher { return publishers }
 	for _, part := range []command{{Record: whole.Record}, {Roster: whole.Roster}, {Publication: whole.Publication}} {
 		if part.Record == nil && part.Roster == nil && part.Publication == nil {
 			continue
 		}
 		part.ASN, part.Lease = whole.ASN, whole.Lease
 		previous := result
-		if result = previous.applyChange(&part); result == previous {
+		if result = previous.applyChange(&part, reuseCopy); result == previous {
 			return s
 		}
 	}

@@ -132,15 +132,15 @@ func (s *state) applyCommand(command *command) *state {
 	if command.Epoch != s.Position.Epoch || isUnobserved || isOutdated || !s.acceptsLedgerCommand(command.Ledger) {
 		return s
 	}
-	next := s.applyChange(command)
+	next := s.applyChange(command, copyMap)
 	if next != s && command.Ledger != nil {
 		next.applyLedgerCommand(command.Ledger, s.Position.Serial)
 	}
 	return next
 }
 
-// applyChange is applyCommand without command.Ledger.
-func (s *state) applyChange(command *command) *state {
+// applyChange is applyCommand without command.Ledger. It may modify the result of editPublishers.
+func (s *state) applyChange(command *command, editPublishers func(map[uint32]*publisher) map[uint32]*publisher) *state {
 	next := *s
 	owner := s.getPublisher(command.ASN)
 	if version := command.getFormatVersion(); version > s.getFormatVersion() {
@@ -209,7 +209,7 @@ func (s *state) applyChange(command *command) *state {
 	default:
 		return s
 	}
-	next.Publishers = copyMap(s.Publishers)
+	next.Publishers = editPublishers(s.Publishers)
 	next.Publishers[command.ASN] = &owner
 	if command.ASN == 0 && command.Publication != nil {
 		next.setMembers(command.Publication.MemberASNs)
