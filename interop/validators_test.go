@@ -91,7 +91,7 @@ func fetchRecords(t *testing.T, port string) (records recordSet) {
 		}
 	}
 	current := client.Current()
-	for _, key := range current.Keys {
+	for _, key := range current.Keys.ListItems() {
 		records = append(records, formatKey(key.ASN, key.SKI.String(), key.PublicKey[:]))
 	}
 	for change := range roa.IterateChanges(&roa.Table{}, current.ROAs) {

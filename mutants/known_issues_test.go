@@ -1,6 +1,12 @@
 package mutants
 
-import "pathseal.example/pathseal/simulation/scenario"
+import (
+	"cmp"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/revocation"
+	"pathseal.example/pathseal/simulation/scenario"
+)
 
 // issueMutant adds a fault, most often a known issue of v0.3.0. Seeds of profile must yield a finding of rule, which is its symptom.
 type issueMutant struct {
@@ -41,7 +47,7 @@ func submitAtStart(statements string) []edit {
 var issueMutants = []issueMutant{
 	{
 		name:    "11: a router with a key's record accepts the key from a later view",
-		edits:   []edit{{"router/view/selector.go", "next.Keys = rtr.RemoveRevokedKeys(next.Keys, next.records)", ""}},
+		edits:   []edit{{"router/view/selector.go", "next.Keys = removeRevokedKeys(next.Keys, uncheckedIDs, next.records)", ""}},
 		profile: scenario.ProfileRestores, rule: "revoked_key_accepted_again",
 	},
 	{

@@ -16,3 +16,6 @@ func (id KeyID) Compare(other KeyID) int {
 	}
 	return bytes.Compare(id.SKI[:], other.SKI[:])
 }
+
+// GetKeyID returns id. It gives generic code the ID of any type that embeds one.
+func (id KeyID) GetKeyID() KeyID { return id }

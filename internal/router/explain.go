@@ -161,7 +161,7 @@ func explainPacked(stored *storedRoute, result *api.Route) {
 
 // explainSignature verifies one hop again and names the result.
 func (s *validationSnapshot) explainSignature(id model.KeyID, digest [32]byte, signature *p256.Signature) string {
-	switch key := s.keys[id]; {
+	switch key := s.getKey(id); {
 	case key == nil && (s.view.GetWithdrawalCause(id) != view.NotWithdrawn || s.view.IsRetired(id)):
 		return "withdrawn-key"
 	case key == nil:

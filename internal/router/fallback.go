@@ -51,13 +51,14 @@ func (f *peerFallback) isActive() bool { return f.unknownKey.Load() != nil }
 // runFallback feeds each peer's state machine and carries out its decisions.
 func (r *router) runFallback(ctx context.Context) error {
 	firstViewDeadline := clock.Now() + r.computeViewWait()
-	var announced, announcedExpiring []model.KeyID
+	var announced keyIDTable
+	var announcedExpiring []model.KeyID
 	wasFresh := false
 	for {
 		current := r.views.getAppliedSnapshot()
 		freshTime := current.getFreshTime()
 		isFresh, expiring := freshTime > 0, r.listExpiringPeerKeys(current)
-		if isFresh != wasFresh || !slices.Equal(announced, current.missingKeys) || !slices.Equal(announcedExpiring, expiring) {
+		if isFresh != wasFresh || announced != current.missingKeys || !slices.Equal(announcedExpiring, expiring) {
 			announced, announcedExpiring, wasFresh = current.missingKeys, expiring, isFresh
 			r.announceMissingKeys()
 		}
@@ -87,8 +88,7 @@ func (r *router) advanceFallbacks(isStale bool) time.Duration {
 	r.table.Read(func(tx *rib.ReadTx) {
 		peers, current = r.peers.listPeers(), r.views.getSnapshot()
 		for _, p := range peers {
-			unknownKeys = append(unknownKeys, slices.DeleteFunc(tx.ListPendingKeys(p.receiver.Source(), maxPendingKeyCount),
-				func(id model.KeyID) bool { return current.keys[id] != nil }))
+			unknownKeys = append(unknownKeys, slices.DeleteFunc(tx.ListPendingKeys(p.receiver.Source(), maxPendingKeyCount), current.keys.HasID))
 		}
 	})
 	delay := r.cycle.PollInterval()

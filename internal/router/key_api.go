@@ -101,9 +101,9 @@ func (r *router) getKeyUsage(request *http.Request) (api.KeyUsage, error) {
 	if err := usage.SKI.UnmarshalText([]byte(request.URL.Query().Get("ski"))); err != nil {
 		return usage, httpapi.Errorf(http.StatusBadRequest, "ski: %w", err)
 	}
-	for id := range r.views.getSnapshot().keys {
-		if id.SKI == usage.SKI {
-			usage.ASNs = append(usage.ASNs, id.ASN)
+	for key := range r.views.getSnapshot().keys.All() {
+		if key.SKI == usage.SKI {
+			usage.ASNs = append(usage.ASNs, key.ASN)
 		}
 	}
 	slices.Sort(usage.ASNs)

@@ -18,8 +18,7 @@ import (
 // A standard cache also withdraws a key after a scheduled rollover, when the update of its community may still be on its way.
 // That update gets half a cycle, which is what P4 leaves after the cache's own delay.
 func (s *validationSnapshot) rejectsAbbreviatedKey(id model.KeyID) bool {
-	withdrawnID, _ := model.FindAbbreviated(s.withdrawnKeys, id, func(withdrawn model.KeyID) model.KeyID { return withdrawn })
-	return s.view != nil && s.view.IsAbbreviationRevoked(id, withdrawnID, time.Now().Add(-time.Duration(s.cycle)/2))
+	return s.view != nil && s.view.IsAbbreviationRevoked(id, time.Now().Add(-time.Duration(s.cycle)/2))
 }
 
 // addAbbreviations returns ids and their abbreviations.

@@ -41,23 +41,35 @@ func newMissingKeyExchange() *missingKeyExchange {
 	return &missingKeyExchange{changed: make(chan struct{}, 1), applied: make(chan struct{}), received: fallback.MissingKeys{}}
 }
 
-// listMissingKeys returns the latest keys under which the router accepts no route. Compromised ones come first.
-// selected is s.view, or a part of it.
-func (s *validationSnapshot) listMissingKeys(selected *view.View, maxRevokedCount, maxCount int) []model.KeyID {
-	ids := selected.ListRevokedKeys(maxRevokedCount)
-	ids = append(ids, slices.DeleteFunc(selected.ListRetiredKeys(maxCount-len(ids)+len(s.retired)), s.isRetired)...)
-	return ids[:min(len(ids), maxCount)]
-}
-
-// listNamedKeys returns, sorted, the keys of the peer's network that it must not sign with, whatever other networks have revoked since.
+// listNamedKeys returns the keys of the peer's network that it must not sign with, whatever other networks have revoked since.
 // Those include the keys that are about to expire, since a standard cache does not tell the peer of that.
 // The latest missing keys of all networks fill the list, and make a peer whose view has one of them ask its caches.
-func (s *validationSnapshot) listNamedKeys(peerASN uint32) []model.KeyID {
+func (s *validationSnapshot) listNamedKeys(peerASN uint32) keyIDTable {
 	const capacity = fallback.MaxKeyCount - maxAnnouncedKeyCount
 	ids := s.view.ListExpiringKeys(peerASN, s.cycle, view.ReadClocks())
 	ids = ids[:min(len(ids), capacity/2)]
-	ids = append(ids, s.listMissingKeys(s.view.SelectNetwork(peerASN), capacity-len(ids), capacity-len(ids))...)
-	return sortedset.Union(s.missingKeys, sortedset.New(ids, model.KeyID.Compare), model.KeyID.Compare)
+	var network rankedKeyLists
+	for _, id := range s.view.ListRemovedKeys(peerASN) {
+		if class, entry, isMissing := s.rankMissingKey(id); isMissing {
+			network[class] = append(network[class], entry)
+		}
+	}
+	for _, entries := range network {
+		slices.SortFunc(entries, compareRanks)
+	}
+	for _, entries := range network.selectLatest(capacity-len(ids), capacity-len(ids)) {
+		for _, entry := range entries {
+			ids = append(ids, entry.KeyID)
+		}
+	}
+	return s.missingKeys.SetItems(sortedset.New(ids, model.KeyID.Compare))
+}
+
+// appendNamedKeyChanges appends the messages that change a peer's set from before to after.
+func appendNamedKeyChanges(dst []byte, before, after keyIDTable) []byte {
+	changedIDs := after.ListChangedIDs(before)
+	removed := slices.DeleteFunc(slices.Clone(changedIDs), after.HasID)
+	return fallback.AppendMissingKeys(dst, removed, slices.DeleteFunc(changedIDs, before.HasID))
 }
 
 // listExpiringPeerKeys returns the expiring keys that listNamedKeys has for any peer.
@@ -110,13 +122,14 @@ func (l *link) receiveMissingKeys(body []byte) error {
 // exchangeMissingKeys sends the router's list and applies the peer's, until the session ends.
 func (l *link) exchangeMissingKeys() {
 	r := l.peer.router
-	var sent, applied []model.KeyID
+	var sent keyIDTable
+	var applied []model.KeyID
 	wasOutdated := false
 	endOfFirstList := bgp.AppendExtension(nil, bgp.SubtypeMissingKeys, nil)
 	for l.exchangesMissingKeys() {
 		current := r.views.getAppliedSnapshot()
 		named := current.listNamedKeys(l.peer.config.ASN)
-		if messages := append(fallback.AppendMissingKeys(nil, sent, named), endOfFirstList...); len(messages) > 0 {
+		if messages := append(appendNamedKeyChanges(nil, sent, named), endOfFirstList...); len(messages) > 0 {
 			_ = l.session.Write(messages) // An error ends the session.
 		}
 		sent, endOfFirstList = named, nil

@@ -1,10 +1,8 @@
 package router
 
 import (
-	"maps"
 	"net/http"
 	"os"
-	"slices"
 
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/durable"
@@ -75,7 +73,7 @@ func (r *router) dumpState(_ *rib.ReadTx, addEvent func(transition.Kind, transit
 	start.Reason = r.recorder.GetFailure()
 	addEvent(transition.KindStart, start)
 	if current := r.views.getSnapshot(); current.view != nil {
-		addEvent(transition.KindView, current.getViewEvent(current.getFreshTime() > 0, slices.Collect(maps.Keys(current.keys)), nil))
+		addEvent(transition.KindView, current.getViewEvent(current.getFreshTime() > 0, current.keys.ListIDs(), nil))
 	}
 	addEvent(transition.KindSigningKey, newSigningKeyEvent(r.config.ASN, r.signing.getState().getSKI()))
 	for _, p := range r.peers.listPeers() {

@@ -2,91 +2,86 @@ package router
 
 import (
 	"cmp"
+	"math"
 	"time"
 
-	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/ingress"
-	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/view"
-	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 // This file keeps the keys that a scheduled rollover has revoked in a snapshot, for as long as P4 allows.
 
-func (s *validationSnapshot) isRetired(id model.KeyID) bool {
-	_, isRetired := s.retired[id]
-	return isRetired
+// retirement has the end, on clock.Now, of the period in which the routes of a retired key are still used.
+type retirement struct {
+	model.KeyID
+	deadline time.Duration
 }
 
-// deriveRetired returns the field retired of the snapshot that follows s with the view next.
-func (s *validationSnapshot) deriveRetired(next *view.View, now view.Instant) map[model.KeyID]time.Duration {
+func (s *validationSnapshot) isRetired(id model.KeyID) bool { return s.retired.HasID(id) }
+
+// updateRetirements brings s.retired from the view of previous to s.view. changedIDs is the result of view.View.ListChangedIDs.
+func (s *validationSnapshot) updateRetirements(previous *validationSnapshot, changedIDs []model.KeyID, now view.Instant) {
 	isRetired := func(current *view.View, id model.KeyID) bool {
 		return current.IsRetired(id) && len(current.FindKeys(id)) == 0
 	}
-	retired := map[model.KeyID]time.Duration{}
-	for id, deadline := range s.retired {
-		// A holder can return an earlier time than a recovered repository has given the revocation.
-		previousTime, _ := s.view.FindRetiredKey(id)
-		nextTime, _ := next.FindRetiredKey(id)
-		if deadline -= max(previousTime.Sub(nextTime), 0); deadline > now.Boot && isRetired(next, id) {
-			retired[id] = deadline
+	hasEnded := func(entry retirement) bool {
+		if entry.deadline > now.Boot {
+			s.nextRetirementEnd = min(s.nextRetirementEnd, entry.deadline)
 		}
+		return entry.deadline <= now.Boot
 	}
-	if s.view != nil && s.view.KeysVersion == next.KeysVersion {
-		return retired
+	if s.retired.Len() == 0 || s.nextRetirementEnd <= now.Boot {
+		s.nextRetirementEnd = math.MaxInt64
+		s.retired = s.retired.DeleteIDs(s.retired.ListMatchingIDs(hasEnded))
 	}
-	ids := next.ListChangedKeys(s.view)
-	compareIDs := func(x, y rtr.RetiredKey) int { return x.Compare(y.KeyID) }
-	for change := range sortedset.Diff(cmp.Or(s.view, &view.View{}).RetiredKeys, next.RetiredKeys, compareIDs) {
-		ids = append(ids, change.Item.KeyID)
-	}
-	repositoryTime := next.RepositoryClock.GetTime(now.Boot, now.Wall)
-	for _, id := range ids {
-		revocationTime, _ := next.FindRetiredKey(id)
-		revokedAt := now.Boot - max(repositoryTime.Sub(revocationTime), 0)
-		if !next.RepositoryClock.IsSet() && len(s.view.FindKeys(id)) > 0 {
-			revokedAt = max(revokedAt, s.view.ReadAt) // No cache has stated the time, and the local clock may be wrong.
+	repositoryTime := s.view.RepositoryClock.GetTime(now.Boot, now.Wall)
+	s.retired = s.retired.ReplaceItems(changedIDs, func(id model.KeyID, items []retirement) []retirement {
+		revocationTime, _ := s.view.FindRetiredKey(id)
+		entry := retirement{KeyID: id}
+		switch {
+		case !isRetired(s.view, id):
+			return nil
+		case !isRetired(previous.view, id):
+			revokedAt := now.Boot - max(repositoryTime.Sub(revocationTime), 0)
+			if !s.view.RepositoryClock.IsSet() && len(previous.view.FindKeys(id)) > 0 {
+				revokedAt = max(revokedAt, previous.view.ReadAt) // No cache has stated the time, and the local clock may be wrong.
+			}
+			entry.deadline = revokedAt + s.cycle.RetiredKeyTimeout()
+		case len(items) > 0:
+			// A holder can return an earlier time than a recovered repository has given the revocation.
+			previousTime, _ := previous.view.FindRetiredKey(id)
+			entry.deadline = items[0].deadline - max(previousTime.Sub(revocationTime), 0)
+		default:
+			return nil
 		}
-		if deadline := revokedAt + s.cycle.RetiredKeyTimeout(); deadline > now.Boot && isRetired(next, id) && !isRetired(s.view, id) {
-			retired[id] = deadline
+		if hasEnded(entry) {
+			return nil
 		}
-	}
-	return retired
+		return []retirement{entry}
+	})
 }
 
 // updateRetiredKeys adds to s.keys the retired keys that previous lacked, and removes those whose period has ended.
-func (s *validationSnapshot) updateRetiredKeys(previous *validationSnapshot, changes *keyChanges) {
-	for id := range s.retired {
-		if s.keys[id] == nil {
-			s.keys[id] = cmp.Or(ingress.NewKey(s.view.ListWithdrawnPoints(id)), ingress.NewRecoverableKey(id.SKI))
+// Both are among changedIDs.
+func (s *validationSnapshot) updateRetiredKeys(previous *validationSnapshot, changedIDs []model.KeyID, changes *keyChanges) {
+	s.keys = s.keys.ReplaceItems(changedIDs, func(id model.KeyID, items []verificationKey) []verificationKey {
+		switch {
+		case s.isRetired(id) && len(items) == 0:
 			changes.added = append(changes.added, id)
-		}
-	}
-	for id := range previous.retired {
-		if !s.isRetired(id) && len(s.view.FindKeys(id)) == 0 {
-			delete(s.keys, id)
+			return []verificationKey{{cmp.Or(ingress.NewKey(s.view.ListWithdrawnPoints(id)), ingress.NewRecoverableKey(id.SKI)), id}}
+		case previous.isRetired(id) && !s.isRetired(id) && len(s.view.FindKeys(id)) == 0:
 			changes.removed = append(changes.removed, id)
+			return nil
 		}
-	}
+		return items
+	})
 }
 
-// joinRetiredKeys returns the keys that are retired in any of snapshots.
-func joinRetiredKeys(snapshots ...*validationSnapshot) rib.KeySet {
-	keys := rib.KeySet{}
-	for _, snapshot := range snapshots {
-		for id := range snapshot.retired {
-			keys[id] = true
-		}
-	}
-	return keys
-}
-
-// computeRetirementDelay returns the time until the first period of a retired key ends, and at most the poll interval.
+// computeRetirementDelay returns at most the time until the first period of a retired key ends, and at most the poll interval.
 func (s *validationSnapshot) computeRetirementDelay(now time.Duration) time.Duration {
-	delay := s.cycle.PollInterval()
-	for _, deadline := range s.retired {
-		delay = min(delay, deadline-now)
+	if s.retired.Len() == 0 {
+		return s.cycle.PollInterval()
 	}
-	return delay
+	return min(s.cycle.PollInterval(), s.nextRetirementEnd-now)
 }

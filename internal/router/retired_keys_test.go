@@ -13,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
@@ -188,9 +189,10 @@ func TestEarlierVersionOfARecordEndsTheRetirement(t *testing.T) {
 
 func TestRetirementWithoutTheRepositorysClockCountsFromThePreviousRead(t *testing.T) {
 	id, now := model.KeyID{ASN: originASN}, view.Instant{Boot: 10 * time.Hour, Wall: time.Now()}
-	previous := validationSnapshot{cycle: model.Cycle(time.Hour), view: &view.View{ReadAt: now.Boot, Keys: []view.Key{{KeyID: id}}}}
+	previous := validationSnapshot{cycle: model.Cycle(time.Hour), view: &view.View{ReadAt: now.Boot, Keys: keytable.New(view.Key{KeyID: id})}}
 	next := &view.View{KeysVersion: 1, RetiredKeys: []rtr.RetiredKey{{KeyID: id, RevokedAt: now.Wall.Add(-5 * time.Hour)}}}
-	assert.Equal(t, map[model.KeyID]time.Duration{id: now.Boot + 90*time.Minute}, previous.deriveRetired(next, now))
+	derived, _ := previous.deriveNext(next, nil, now, &missingKeyRanking{}, nil)
+	assert.Equal(t, []retirement{{id, now.Boot + 90*time.Minute}}, derived.retired.ListItems())
 }
 
 func TestEmergencyMakesARetiredKeyACompromisedOne(t *testing.T) {

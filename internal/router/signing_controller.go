@@ -2,7 +2,6 @@ package router
 
 import (
 	"log/slog"
-	"slices"
 	"sync"
 
 	"pathseal.example/pathseal/internal/base/notify"
@@ -102,9 +101,9 @@ func (c *signingController) updateOffer(tx *rib.ReadTx, current *view.View) {
 	if current.ComputeFreshTime(c.cycle, now.Boot) > 0 && !current.IsEnding(c.cycle, now.Boot) {
 		c.state.offersBGPsec = c.isEnabled
 	} else if c.state.offersBGPsec {
-		c.state.offersBGPsec = !current.Expired && !slices.ContainsFunc(current.Keys, func(key view.Key) bool {
+		c.state.offersBGPsec = !current.Expired && len(current.Keys.ListMatchingIDs(func(key view.Key) bool {
 			return current.IsExpiring(&key, c.cycle, now) && tx.GetKeyUsage(key.KeyID).RouteCount > 0
-		})
+		})) == 0
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 )
 
 // With the default cycle, the shortest Expire Interval of RFC 8210 empties a standard cache's view while it is still fresh.
@@ -31,7 +32,7 @@ func TestRouterLeavesBGPsecBeforeAFreshViewExpires(t *testing.T) {
 	controller := &signingController{isEnabled: true, cycle: cycle}
 	offersBGPsecAt := func(age time.Duration) bool {
 		readAt := clock.Now() - age
-		current := &view.View{ReadAt: readAt, ExpiresAt: readAt + expireInterval, Keys: []view.Key{{KeyID: key}}}
+		current := &view.View{ReadAt: readAt, ExpiresAt: readAt + expireInterval, Keys: keytable.New(view.Key{KeyID: key})}
 		table.Read(func(tx *rib.ReadTx) { controller.updateOffer(tx, current) })
 		return controller.getState().offersBGPsec
 	}

@@ -2,7 +2,6 @@ package router
 
 import (
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/transition"
 	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -23,14 +23,26 @@ type validationSnapshot struct {
 	view    *view.View
 	origins *view.Origins
 	// keys holds those of view and of retired.
-	keys map[model.KeyID]*ingress.Key
-	// retired holds, for each retired key whose routes are still used, the end of that period on clock.Now.
-	retired map[model.KeyID]time.Duration
-	// missingKeys is the sorted result of listMissingKeys for all networks.
-	missingKeys []model.KeyID
-	// withdrawnKeys is the result of view.View.ListStandardWithdrawals.
-	withdrawnKeys []model.KeyID
+	keys keyTable
+	// retired holds the retired keys whose routes are still used. If there is one, no period ends before nextRetirementEnd.
+	retired           keytable.Table[retirement]
+	nextRetirementEnd time.Duration
+	// missingKeys holds the keys that the router names to every peer.
+	missingKeys keyIDTable
 }
+
+type (
+	keyTable   = keytable.Table[verificationKey]
+	keyIDTable = keytable.Table[model.KeyID]
+)
+
+type verificationKey struct {
+	key *ingress.Key
+	model.KeyID
+}
+
+// getKey returns nil if s has no key of id.
+func (s *validationSnapshot) getKey(id model.KeyID) *ingress.Key { return s.keys.FindItem(id).key }
 
 // keyChanges lists the differences between the keys of two snapshots. A key that has lost one of its points is in added and in removed.
 type keyChanges struct {
@@ -39,67 +51,58 @@ type keyChanges struct {
 	retired []model.KeyID
 }
 
-// deriveNext returns the snapshot of the next view at the given time.
-func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, now view.Instant, logger *slog.Logger) (
-	derived *validationSnapshot, changes keyChanges,
-) {
-	derived = &validationSnapshot{s.cycle, next, origins, s.keys, s.retired, s.missingKeys, s.withdrawnKeys}
+// deriveNext returns the snapshot of the next view at the given time. It moves ranking from s to that snapshot.
+func (s *validationSnapshot) deriveNext(
+	next *view.View, origins *view.Origins, now view.Instant, ranking *missingKeyRanking, logger *slog.Logger,
+) (derived *validationSnapshot, changes keyChanges) {
+	derived = new(*s)
+	derived.view, derived.origins = next, origins
 	if next == nil || s.view != nil && s.view.KeysVersion == next.KeysVersion && s.computeRetirementDelay(now.Boot) > 0 {
 		return derived, changes
 	}
-	derived.retired = s.deriveRetired(next, now)
-	derived.missingKeys = sortedset.New(derived.listMissingKeys(next, maxAnnouncedKeyCount/2, maxAnnouncedKeyCount), model.KeyID.Compare)
-	derived.withdrawnKeys = next.ListStandardWithdrawals()
-	derived.keys = maps.Clone(s.keys)
-	if derived.keys == nil {
-		derived.keys = make(map[model.KeyID]*ingress.Key, len(next.Keys))
-	}
-	for _, id := range next.ListChangedKeys(s.view) {
+	changedIDs := next.ListChangedIDs(s.view)
+	derived.updateRetirements(s, changedIDs, now)
+	derived.keys = s.keys.ReplaceItems(next.ListChangedKeys(s.view), func(id model.KeyID, items []verificationKey) []verificationKey {
 		if derived.isRetired(id) {
 			changes.retired = append(changes.retired, id)
-			continue
+			return items
 		}
 		var points [][65]byte
 		for _, key := range next.FindKeys(id) {
 			points = append(points, key.PublicKey)
 		}
 		key := ingress.NewKey(points)
-		if previous := s.keys[id]; previous != nil && (key == nil || !key.ExtendKey(previous)) {
-			delete(derived.keys, id)
+		if len(items) > 0 && (key == nil || !key.ExtendKey(items[0].key)) {
 			changes.removed = append(changes.removed, id)
 		}
 		if key != nil {
-			derived.keys[id] = key
 			changes.added = append(changes.added, id)
+			return []verificationKey{{key, id}}
 		} else if len(points) > 0 {
 			logger.Warn("router key is not a P-256 point", "asn", id.ASN, "ski", id.SKI)
 		}
-	}
-	derived.updateRetiredKeys(s, &changes)
+		return nil
+	})
+	changedIDs = sortedset.Union(changedIDs, derived.retired.ListChangedIDs(s.retired), model.KeyID.Compare)
+	derived.updateRetiredKeys(s, changedIDs, &changes)
+	derived.missingKeys = ranking.updateRanks(s, derived, changedIDs)
 	return derived, changes
 }
 
 // addKeys returns s with the added keys of next, or nil if there are none or one replaces a key of s.
 func (s *validationSnapshot) addKeys(next *validationSnapshot, added []model.KeyID) *validationSnapshot {
-	if len(added) == 0 || slices.ContainsFunc(added, func(id model.KeyID) bool { return s.keys[id] != nil }) {
+	if len(added) == 0 || slices.ContainsFunc(added, s.keys.HasID) {
 		return nil
 	}
 	extended := *s
-	extended.keys = maps.Clone(s.keys)
-	extended.retired = map[model.KeyID]time.Duration{}
-	maps.Copy(extended.retired, s.retired)
-	for _, id := range added {
-		extended.keys[id] = next.keys[id]
-		if next.isRetired(id) {
-			extended.retired[id] = next.retired[id]
-		}
-	}
+	extended.keys = s.keys.ReplaceItems(added, func(id model.KeyID, _ []verificationKey) []verificationKey { return next.keys.FindItems(id) })
+	extended.retired = s.retired.ReplaceItems(added, func(id model.KeyID, _ []retirement) []retirement { return next.retired.FindItems(id) })
 	return &extended
 }
 
 // FindKey implements ingress.Validator.
 func (s *validationSnapshot) FindKey(id model.KeyID) (key *ingress.Key, isWithdrawn bool) {
-	key = s.keys[id]
+	key = s.getKey(id)
 	return key, key == nil && (s.view.GetWithdrawalCause(id) == view.Revoked || s.view.IsRetired(id))
 }
 
@@ -147,7 +150,7 @@ func (s *validationSnapshot) getViewEvent(fresh bool, added, removed []model.Key
 		ReadAt: time.Now().Add(s.view.ReadAt - clock.Now()),
 	}
 	for _, id := range slices.DeleteFunc(slices.Clone(added), s.isRetired) {
-		for _, point := range s.keys[id].Points() {
+		for _, point := range s.getKey(id).Points() {
 			event.AddedKeys = append(event.AddedKeys, transition.ViewKey{KeyID: id, PublicKey: point[:]})
 		}
 	}

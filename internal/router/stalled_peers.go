@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"strings"
 
@@ -20,7 +19,7 @@ const stallChecksPerPoll = 4
 // refreshStalledPeers sends a ROUTE-REFRESH to each peer that does not replace its routes under a draining or retired key.
 func (r *router) refreshStalledPeers(ctx context.Context) error {
 	for clock.Sleep(ctx, r.cycle.PollInterval()/stallChecksPerPoll) {
-		ids := slices.Collect(maps.Keys(r.views.getAppliedSnapshot().retired))
+		ids := r.views.getAppliedSnapshot().retired.ListIDs()
 		for _, probe := range r.viewClient.Probes() {
 			ids = append(ids, probe.Key)
 		}

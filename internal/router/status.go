@@ -21,7 +21,7 @@ func (r *router) getViewStatus() api.ViewStatus {
 	age := clock.Now() - current.view.ReadAt
 	status := api.ViewStatus{
 		State: viewExpired, Epoch: current.view.Position.Epoch, Serial: current.view.Position.Serial,
-		AgeSeconds: age.Seconds(), KeyCount: len(current.keys) - len(current.retired), ROACount: current.view.ROAs.Len(),
+		AgeSeconds: age.Seconds(), KeyCount: current.keys.Len() - current.retired.Len(), ROACount: current.view.ROAs.Len(),
 		ASPACount: current.GetASPAs().Len(),
 	}
 	if age < r.cycle.FreshnessLimit() {

@@ -42,6 +42,8 @@ type viewApplier struct {
 	isRecordedFresh atomic.Bool
 	// switchMutex is held from a read of the client's state to the switch to it.
 	switchMutex sync.Mutex
+	// missingKeys belongs to the snapshot, and is guarded by switchMutex.
+	missingKeys missingKeyRanking
 }
 
 func (a *viewApplier) initialize() {
@@ -115,7 +117,7 @@ func (a *viewApplier) switchSources(
 // The view's age is not renewed until the revocation has been applied.
 func (a *viewApplier) applyView(ctx context.Context, next *view.View, origins *view.Origins) {
 	previous := a.getSnapshot()
-	current, changes := previous.deriveNext(next, origins, view.ReadClocks(), a.logger)
+	current, changes := previous.deriveNext(next, origins, view.ReadClocks(), &a.missingKeys, a.logger)
 	if a.usesAnyKey(slices.Concat(changes.removed, changes.retired)) {
 		if extended := previous.addKeys(current, changes.added); extended != nil {
 			a.switchSnapshot(extended, keyChanges{added: changes.added})
@@ -146,6 +148,8 @@ func (a *viewApplier) switchSnapshot(current *validationSnapshot, changes keyCha
 	work := &revalidation{current: current, added: changes.added, removed: changes.removed}
 	previous := a.getSnapshot()
 	leftView := slices.Concat(slices.DeleteFunc(slices.Clone(changes.removed), previous.isRetired), changes.retired)
+	retirements := current.retired.ListChangedIDs(previous.retired)
+	endedRetirements := slices.DeleteFunc(slices.Clone(retirements), current.isRetired)
 	logKeyChange := func() {}
 	a.ingress.WithdrawKeys(changes.removed, func(tx *rib.Tx) {
 		a.recordStaleness(tx)
@@ -154,7 +158,7 @@ func (a *viewApplier) switchSnapshot(current *validationSnapshot, changes keyCha
 			work.migrations = append(work.migrations, a.originMigrations.startFinish(migration.Finish))
 		}
 		// A removed key keeps its label until its routes are invalid.
-		tx.SetRetiredKeys(joinRetiredKeys(previous, current))
+		tx.SetRetiredKeys(retirements, true)
 		isFresh := current.getFreshTime() > 0
 		a.isRecordedFresh.Store(isFresh)
 		if current.view != previous.view || len(changes.added) > 0 {
@@ -163,8 +167,8 @@ func (a *viewApplier) switchSnapshot(current *validationSnapshot, changes keyCha
 		logKeyChange = a.signing.selectKey(tx, current.view)
 	})
 	logKeyChange()
-	if len(changes.added)+len(changes.removed) > 0 && len(previous.retired) > 0 {
-		a.table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) { tx.SetRetiredKeys(joinRetiredKeys(current)) })
+	if len(endedRetirements) > 0 {
+		a.table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) { tx.SetRetiredKeys(endedRetirements, false) })
 	}
 	a.ingress.DropPredecessors(slices.DeleteFunc(slices.Clone(changes.removed), func(id model.KeyID) bool {
 		_, isWithdrawn := current.FindKey(id)
@@ -177,7 +181,7 @@ func (a *viewApplier) switchSnapshot(current *validationSnapshot, changes keyCha
 	notify.Send(a.signals.monitor)
 	notify.Send(a.signals.fallback)
 
-	absent := slices.DeleteFunc(slices.Clone(changes.removed), func(id model.KeyID) bool { return current.keys[id] != nil })
+	absent := slices.DeleteFunc(slices.Clone(changes.removed), current.keys.HasID)
 	if len(absent)+len(changes.retired) > 0 {
 		a.table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) {
 			a.egress.ReleaseResigns(tx, absent)

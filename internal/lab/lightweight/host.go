@@ -6,7 +6,6 @@ package lightweight
 import (
 	"bytes"
 	"context"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -31,7 +30,7 @@ type Host struct {
 	mutex sync.Mutex
 	// objects holds the latest content of each URI, and keys the latest keys from each cache address.
 	objects map[string]sharedObject
-	keys    map[string][]rtr.Key
+	keys    map[string]rtr.KeyTable
 }
 
 type sharedObject struct {
@@ -41,7 +40,7 @@ type sharedObject struct {
 
 // NewHost returns a Host without nodes.
 func NewHost() *Host {
-	return &Host{snapshots: semaphore.NewWeighted(maxSnapshotCount), objects: map[string]sharedObject{}, keys: map[string][]rtr.Key{}}
+	return &Host{snapshots: semaphore.NewWeighted(maxSnapshotCount), objects: map[string]sharedObject{}, keys: map[string]rtr.KeyTable{}}
 }
 
 // RunNode runs a member's CA, cache or router from its ordinary configuration file until ctx ends.
@@ -87,16 +86,15 @@ func (h *Host) syncMirror(ctx context.Context, mirror *rrdp.Client) (*rrdp.Updat
 	return update, nil
 }
 
-// shareKeys returns keys, or an equal slice that another router has received from the cache at address.
-func (h *Host) shareKeys(address string, keys []rtr.Key) []rtr.Key {
+// shareKeys returns keys in the memory of those that another router has received from the cache at address.
+func (h *Host) shareKeys(address string, keys rtr.KeyTable) rtr.KeyTable {
 	h.mutex.Lock()
 	shared := h.keys[address]
 	h.mutex.Unlock()
-	if len(keys) == len(shared) && (len(keys) == 0 || &keys[0] == &shared[0] || slices.Equal(keys, shared)) {
-		return shared
+	if keys = keys.ShareMemory(shared); keys != shared {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.keys[address] = keys
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.keys[address] = keys
 	return keys
 }

@@ -118,7 +118,7 @@ func (r *reportingRouter) getStatus(*http.Request) (api.RouterStatus, error) {
 	status := api.RouterStatus{Name: r.settings.Name, ASN: r.settings.ASN, BGPsec: true, SigningSKI: r.signer.GetStatus().SigningSKI}
 	status.View.State = "expired"
 	if r.report.Fresh {
-		status.View = api.ViewStatus{State: "fresh", Epoch: r.view.Position.Epoch, Serial: r.view.Position.Serial, KeyCount: len(r.view.Keys)}
+		status.View = api.ViewStatus{State: "fresh", Epoch: r.view.Position.Epoch, Serial: r.view.Position.Serial, KeyCount: r.view.Keys.Len()}
 	}
 	return status, nil
 }
@@ -165,7 +165,7 @@ func (*cacheSession) VerifyAttestation(model.Attestation) error { return nil }
 
 // HandleUpdate implements rtr.Handler.
 func (s *cacheSession) HandleUpdate(update *rtr.Update) {
-	if len(update.Keys) == 0 {
+	if update.Keys.Len() == 0 {
 		return
 	}
 	r := s.owner

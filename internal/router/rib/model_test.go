@@ -133,7 +133,7 @@ func checkAgainstModel(t *testing.T, random *rand.Rand, afterLength, usesMED boo
 	for range 10 {
 		for step := range 15000 {
 			if step == 7500 {
-				tx.SetRetiredKeys(KeySet{modelKey: true})
+				tx.SetRetiredKeys([]model.KeyID{modelKey}, true)
 			}
 			prefixNumber, sourceNumber := random.IntN(1+random.IntN(len(reference))), random.IntN(len(sources))
 			var route *modelRoute
@@ -164,7 +164,7 @@ func checkAgainstModel(t *testing.T, random *rand.Rand, afterLength, usesMED boo
 		require.Equal(t, retiredCount, tx.CountRetiredRoutes().BySource[sources[0]])
 		sweepModelKey((*Tx).InvalidateDependents)
 		require.False(t, tx.HasRetiredRoutes())
-		tx.SetRetiredKeys(nil)
+		tx.SetRetiredKeys([]model.KeyID{modelKey}, false)
 		require.False(t, observer.keysInUse[modelKey])
 		tx.words.startEvacuation()
 		table.Sweep(transition.CauseLocal, WholeTable(), (*Tx).evacuateRoutes)

@@ -9,21 +9,28 @@ import (
 // This file derives model.RouteRetired. The table stores such a route as valid, so a retirement changes neither its rank nor
 // a policy's result, and one transaction relabels all routes.
 
-// SetRetiredKeys names all retired keys under which routes may be stored as valid. keys must not change afterwards.
-func (t *Tx) SetRetiredKeys(keys KeySet) {
-	previous := t.retiredKeys
-	t.retiredKeys, t.retiredHopCount = keys, 0
-	for id := range previous {
-		if offset, _ := t.keys.find(&id); offset != 0 {
-			t.keys.getEntry(offset).value.isRetired = false
-		}
+// SetRetiredKeys adds ids to the retired keys under which routes may be stored as valid, or removes them.
+func (t *Tx) SetRetiredKeys(ids []model.KeyID, isRetired bool) {
+	if t.retiredKeys == nil && len(ids) > 0 {
+		t.retiredKeys = KeySet{}
 	}
-	for id := range keys {
+	for _, id := range ids {
+		if t.retiredKeys[id] == isRetired {
+			continue
+		}
+		sign := 1
+		if t.retiredKeys[id] = true; !isRetired {
+			delete(t.retiredKeys, id)
+			sign = -1
+		}
 		if offset, _ := t.keys.find(&id); offset != 0 {
 			key := &t.keys.getEntry(offset).value
-			key.isRetired = true
-			t.retiredHopCount += int(key.UsableCount)
+			key.isRetired = isRetired
+			t.retiredHopCount += sign * int(key.UsableCount)
 		}
+	}
+	if len(t.retiredKeys) == 0 {
+		t.retiredKeys = nil // An emptied map would keep its memory.
 	}
 }
 

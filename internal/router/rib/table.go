@@ -55,7 +55,7 @@ type ReadTx struct {
 	// sources is indexed by candidate.source. Element 0 and those of removed sources are nil.
 	sources    []*Source
 	statistics Statistics
-	// retiredKeys is the argument of SetRetiredKeys, and retiredHopCount counts the hops of usable routes under those keys.
+	// retiredKeys follows SetRetiredKeys, and retiredHopCount counts the hops of usable routes under those keys.
 	retiredKeys     KeySet
 	retiredHopCount int
 

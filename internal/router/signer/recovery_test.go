@@ -7,6 +7,7 @@ import (
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 )
 
 func TestKeyThatOnlyARunningCacheRetainsAfterARecoveryDoesNotSign(t *testing.T) {
@@ -16,7 +17,7 @@ func TestKeyThatOnlyARunningCacheRetainsAfterARecoveryDoesNotSign(t *testing.T) 
 	selectKey := func(epoch uint64, degradedASNs ...uint32) *Key {
 		return signer.SelectKey(&view.View{
 			Attested: true, Position: model.Position{Epoch: epoch}, DegradedASNs: degradedASNs,
-			Keys: []view.Key{{KeyID: model.KeyID{ASN: testASN, SKI: key.SKI}, PublicKey: key.Point}},
+			Keys: keytable.New(view.Key{KeyID: model.KeyID{ASN: testASN, SKI: key.SKI}, PublicKey: key.Point}),
 		}, view.Instant{Wall: testTime}).Key
 	}
 	require.Same(t, key, selectKey(1))

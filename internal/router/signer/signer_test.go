@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -50,9 +49,8 @@ func createLease(counter uint64) api.Lease {
 func selectAfter(signer *Signer, elapsed time.Duration, keys ...*Key) Selection {
 	current := &view.View{Attested: true}
 	for _, key := range keys {
-		current.Keys = append(current.Keys, view.Key{KeyID: model.KeyID{ASN: testASN, SKI: key.SKI}, PublicKey: key.Point})
+		current.Keys = current.Keys.SetItems([]view.Key{{KeyID: model.KeyID{ASN: testASN, SKI: key.SKI}, PublicKey: key.Point}})
 	}
-	slices.SortFunc(current.Keys, func(x, y view.Key) int { return x.Compare(y.KeyID) })
 	return signer.SelectKey(current, view.Instant{Boot: elapsed, Wall: testTime.Add(elapsed)})
 }
 

@@ -13,7 +13,7 @@ import (
 func TestAbbreviationIsRevokedOnlyByAnUnscheduledRecord(t *testing.T) {
 	listRevoked := func(f *selectorFixture, asn uint32) (numbers []byte) {
 		for number := range byte(5) {
-			if f.view.IsAbbreviationRevoked(model.KeyID{ASN: asn, SKI: model.SKI{number}}, model.KeyID{}, f.now.Wall) {
+			if f.view.IsAbbreviationRevoked(model.KeyID{ASN: asn, SKI: model.SKI{number}}, f.now.Wall) {
 				numbers = append(numbers, number)
 			}
 		}
@@ -36,6 +36,6 @@ func TestStandardCachesWithdrawalRevokesAnAbbreviationOnlyAfterADelay(t *testing
 	f.deliverLater(firstStandardCache, 1, 2)
 	f.deliverLater(firstStandardCache, 2)
 	id := createKeys(1)[0].KeyID
-	assert.False(t, f.view.IsAbbreviationRevoked(id.Abbreviate(), id, f.now.Wall.Add(-time.Second)))
-	assert.True(t, f.view.IsAbbreviationRevoked(id.Abbreviate(), id, f.now.Wall.Add(time.Second)))
+	assert.False(t, f.view.IsAbbreviationRevoked(id.Abbreviate(), f.now.Wall.Add(-time.Second)))
+	assert.True(t, f.view.IsAbbreviationRevoked(id.Abbreviate(), f.now.Wall.Add(time.Second)))
 }

@@ -20,7 +20,7 @@ func (s *selector) findViewASPAs(now time.Duration) *aspa.Table {
 	if !latest.CarriesASPAs() {
 		for _, candidate := range s.sources {
 			update := candidate.update
-			if update != nil && update.CarriesASPAs() && !s.isROAOnly(candidate) && !update.IsStale(now, time.Duration(s.cycle)) &&
+			if update != nil && update.CarriesASPAs() && !s.isROAOnly(candidate) && now-update.ReadAt < s.cycle.FreshnessLimit() &&
 				(!latest.CarriesASPAs() || compareUpdates(update, latest) > 0) {
 				latest = update
 			}

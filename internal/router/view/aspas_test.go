@@ -8,6 +8,7 @@ import (
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki/aspa"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -17,8 +18,8 @@ func createASPAs(providers ...uint32) *aspa.Table {
 }
 
 func (f *selectorFixture) deliverASPAs(index int, serial uint64, aspas *aspa.Table) {
-	f.setUpdate(index, &rtr.Update{Extended: true, HasRevocations: true, Version: 2, Data: rtr.Data{Keys: createKeys(1), ROAs: &roa.Table{},
-		ASPAs: aspas, ReadAt: f.now.Boot, Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: serial}}}})
+	f.setUpdate(index, &rtr.Update{Extended: true, HasRevocations: true, Version: 2, Keys: keytable.New(createKeys(1)...), ROAs: &roa.Table{},
+		ASPAs: aspas, ReadAt: f.now.Boot, Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: serial}}})
 }
 
 func TestASPAsOutlastAChangeToACacheWithoutThem(t *testing.T) {
@@ -39,7 +40,7 @@ func TestASPAsOfAROASourceApplyOnlyTogetherWithTheView(t *testing.T) {
 	f := newSelectorFixture(t)
 	f.sources[2].isROASource = true
 	f.setUpdate(2, &rtr.Update{Version: 2, ExpireInterval: time.Hour,
-		Data: rtr.Data{ROAs: &roa.Table{}, ASPAs: createASPAs(3), ReadAt: f.now.Boot}})
+		ROAs: &roa.Table{}, ASPAs: createASPAs(3), ReadAt: f.now.Boot})
 	require.Nil(t, f.origins.GetASPAs())
 	f.deliverASPAs(0, 1, createASPAs(2))
 	require.Equal(t, createASPAs(2, 3), f.origins.GetASPAs())

@@ -8,12 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 func createStandardUpdate(keys []Key) *rtr.Update {
-	return &rtr.Update{Version: 2, ExpireInterval: 2 * time.Hour, Data: rtr.Data{Keys: keys, ROAs: createROAs(1), ReadAt: clock.Now()}}
+	return &rtr.Update{Version: 2, ExpireInterval: 2 * time.Hour, Keys: keytable.New(keys...), ROAs: createROAs(1), ReadAt: clock.Now()}
 }
 
 func TestOnlyCacheShutdownFlushesAROASource(t *testing.T) {

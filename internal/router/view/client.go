@@ -43,7 +43,6 @@ type Options struct {
 type Client struct {
 	options           Options
 	verifier          attestationVerifier
-	sharedKeys        rtr.SharedKeys
 	current           atomic.Pointer[View]
 	changed           chan struct{}
 	probesChanged     chan struct{}

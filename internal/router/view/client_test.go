@@ -130,7 +130,7 @@ func TestRouterKeepsKeysWhileCacheHasNoData(t *testing.T) {
 		return !statuses[0].Connected && statuses[1].Connected
 	})
 	if !hasKeys(f.Current(), 1) {
-		t.Errorf("keys are %v, expected key 1", f.Current().Keys)
+		t.Errorf("keys are %v, expected key 1", f.Current().Keys.ListItems())
 	}
 }
 

@@ -11,19 +11,15 @@ import (
 // another cache has validated that network recently, and lists the key. A stage gate may have counted on the view having it.
 // Revocation records apply whichever cache is selected, so skipping update delays none.
 func (s *selector) wouldLoseValidKey(update *rtr.Update, now time.Duration) bool {
-	if s.view == nil || len(update.DegradedASNs) == 0 {
-		return false
-	}
-	offered := &View{Keys: update.Keys}
-	return slices.ContainsFunc(s.view.Keys, func(key Key) bool {
-		if !slices.Contains(update.DegradedASNs, key.ASN) || offered.hasKey(key.KeyID) {
-			return false
-		}
-		return slices.ContainsFunc(s.sources, func(witness *source) bool {
+	isLost := func(key Key) bool {
+		return !update.Keys.HasID(key.KeyID) && slices.ContainsFunc(s.sources, func(witness *source) bool {
 			other := witness.update
 			return other != nil && other.Extended && !s.isROAOnly(witness) && !s.isNearlyStale(other.ReadAt, now) &&
-				!slices.Contains(other.DegradedASNs, key.ASN) && (&View{Keys: other.Keys}).hasKey(key.KeyID)
+				!slices.Contains(other.DegradedASNs, key.ASN) && other.Keys.HasID(key.KeyID)
 		})
+	}
+	return s.view != nil && slices.ContainsFunc(update.DegradedASNs, func(asn uint32) bool {
+		return slices.ContainsFunc(s.view.Keys.FindNetwork(asn), isLost)
 	})
 }
 

@@ -5,15 +5,16 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 func (f *selectorFixture) deliverDegraded(index int, serial uint64, keys []Key) {
-	f.setUpdate(index, &rtr.Update{Extended: true, HasRevocations: true, Version: 1, Data: rtr.Data{
-		Keys: keys, ROAs: &roa.Table{}, DegradedASNs: []uint32{64500}, ReadAt: f.now.Boot,
+	f.setUpdate(index, &rtr.Update{Extended: true, HasRevocations: true, Version: 1,
+		Keys: keytable.New(keys...), ROAs: &roa.Table{}, DegradedASNs: []uint32{64500}, ReadAt: f.now.Boot,
 		Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: serial}},
-	}})
+	})
 }
 
 func TestDegradedCacheRemovesNoKeyThatAnotherCacheValidates(t *testing.T) {

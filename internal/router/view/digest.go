@@ -13,11 +13,13 @@ func (v *View) ComputeDigest() string {
 		return ""
 	}
 	content := fmt.Appendf(nil, "roas %x\n", v.ROAs.GetDigest())
-	for _, key := range v.Keys {
+	for _, key := range v.Keys.ListItems() {
 		content = fmt.Appendf(content, "key %d %x %x\n", key.ASN, key.SKI[:], key.PublicKey[:])
 	}
-	for _, key := range v.RetiredKeys {
-		content = fmt.Appendf(content, "retired %d %x\n", key.ASN, key.SKI[:])
+	for _, id := range v.ListChangedIDs(nil) {
+		if v.IsRetired(id) {
+			content = fmt.Appendf(content, "retired %d %x\n", id.ASN, id.SKI[:])
+		}
 	}
 	digest := sha256.Sum256(content)
 	return hex.EncodeToString(digest[:])

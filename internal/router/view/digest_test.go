@@ -8,27 +8,31 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/rpki/keytable"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 func TestDigestChangesOnlyWithKeysAndROAs(t *testing.T) {
+	var key Key
 	computeDigest := func(change func(*View, *roa.Payload)) string {
-		view := &View{Keys: make([]Key, 1)}
+		view := &View{}
+		key = Key{}
 		payload := roa.Payload{Prefix: netip.MustParsePrefix("192.0.2.0/24"), MaxLength: 25, ASN: 64500}
 		change(view, &payload)
+		view.Keys = keytable.New(key)
 		view.ROAs = roa.NewTable(slices.Values([]roa.Payload{payload}))
 		return view.ComputeDigest()
 	}
 	original := computeDigest(func(*View, *roa.Payload) {})
 	require.Equal(t, original, computeDigest(func(view *View, _ *roa.Payload) {
 		view.Position.Serial++
-		view.Keys[0].ExpiresAt = time.Unix(1, 0)
+		key.ExpiresAt = time.Unix(1, 0)
 	}))
 	for name, change := range map[string]func(*View, *roa.Payload){
-		"key ASN":       func(view *View, _ *roa.Payload) { view.Keys[0].ASN++ },
-		"SKI":           func(view *View, _ *roa.Payload) { view.Keys[0].SKI[0]++ },
-		"public key":    func(view *View, _ *roa.Payload) { view.Keys[0].PublicKey[64]++ },
+		"key ASN":       func(*View, *roa.Payload) { key.ASN++ },
+		"SKI":           func(*View, *roa.Payload) { key.SKI[0]++ },
+		"public key":    func(*View, *roa.Payload) { key.PublicKey[64]++ },
 		"retired key":   func(view *View, _ *roa.Payload) { view.RetiredKeys = make([]rtr.RetiredKey, 1) },
 		"origin":        func(_ *View, payload *roa.Payload) { payload.ASN++ },
 		"max length":    func(_ *View, payload *roa.Payload) { payload.MaxLength++ },

@@ -9,6 +9,7 @@ import (
 
 	"pathseal.example/pathseal/internal/rpki/aspa"
 	"pathseal.example/pathseal/internal/rpki/roa"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 // maxMatchedPrefixCount is the size of a ROA change from which every route is validated again,
@@ -85,7 +86,7 @@ func (s *selector) isROAOnly(candidate *source) bool {
 				return other.isStandardCache() && other.retained != nil && s.isROAOnly(other)
 			})
 	}
-	return candidate.isROASource || update != nil && !update.Extended && len(update.Keys) == 0 &&
+	return candidate.isROASource || update != nil && !update.Extended && update.Keys.Len() == 0 &&
 		(candidate != s.selected || update.Version == 0)
 }
 
@@ -154,10 +155,14 @@ func (s *selector) updateOrigins(now time.Duration) {
 	}
 }
 
-// findEqualROAs returns a table in use that equals table, or table, so that caches that agree share memory.
-func (s *selector) findEqualROAs(table *roa.Table) *roa.Table {
-	if index := slices.IndexFunc(s.origins.tables, table.Equal); index >= 0 {
-		return s.origins.tables[index]
+// shareMemory gives update the memory of equal data in use. That also makes the comparison of two caches' keys cheap.
+func (s *selector) shareMemory(update *rtr.Update) {
+	if index := slices.IndexFunc(s.origins.tables, update.ROAs.Equal); index >= 0 {
+		update.ROAs = s.origins.tables[index]
 	}
-	return table
+	for _, other := range s.sources {
+		if other.retained != nil && other.retained.Keys.Len() > 0 {
+			update.Keys = update.Keys.ShareMemory(other.retained.Keys)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/rpki/keytable"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -21,7 +22,7 @@ func createROAs(asn uint32) *roa.Table {
 
 func (f *selectorFixture) deliverROAs(index int, version uint8, table *roa.Table, keys []Key) {
 	f.setUpdate(index, &rtr.Update{Version: version, ExpireInterval: 2 * time.Hour,
-		Data: rtr.Data{Keys: keys, ROAs: table, ReadAt: f.now.Boot}})
+		Keys: keytable.New(keys...), ROAs: table, ReadAt: f.now.Boot})
 }
 
 func TestFirstViewIsReadAfterTheStart(t *testing.T) {

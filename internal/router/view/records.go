@@ -8,43 +8,52 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
-	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/revocation"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 // migratedSource stands for the revocations that a router of an earlier release has seen. No reload removes them.
 const migratedSource = ""
 
+// recordTable has one record for each of its IDs.
+type recordTable = keytable.Table[*revocation.Record]
+
 // cacheRecords is what one cache has supplied.
 type cacheRecords struct {
-	revocation.Set
+	table  recordTable
 	cursor revocation.Cursor
 }
 
-// recordUnion holds the revocation records of every configured cache, selected or not. Its map and sets are immutable.
+// recordUnion holds the revocation records of every configured cache, selected or not. Its map is immutable.
 type recordUnion struct {
 	// byCache is keyed by the cache's address.
 	byCache map[string]cacheRecords
-	all     revocation.Set
+	all     recordTable
 	// nextExpiry is no later than the earliest expiry in all, or zero if that is empty.
 	nextExpiry time.Time
 }
 
 func (u *recordUnion) addRecords(address string, records []*revocation.Record, cursor revocation.Cursor) {
 	for index, record := range records {
-		if known := u.all.FindRecord(record.KeyID); known != nil && *known == *record {
-			records[index] = known // The caches' sets share their records.
+		if known := u.all.FindItem(record.KeyID); known != nil && *known == *record {
+			records[index] = known // The caches' tables share their records.
 		}
 		u.nextExpiry = clock.SelectEarliestSet(u.nextExpiry, record.ExpiresAt)
 	}
-	supplied, _ := u.byCache[address].AddRecords(records)
+	u.all = mergeRecords(u.all, records)
 	byCache := map[string]cacheRecords{}
 	maps.Copy(byCache, u.byCache)
-	byCache[address] = cacheRecords{supplied, cursor}
+	byCache[address] = cacheRecords{mergeRecords(byCache[address].table, records).ShareMemory(u.all), cursor}
 	u.byCache = byCache
-	u.all, _ = u.all.AddRecords(records)
+}
+
+func mergeRecords(table recordTable, records []*revocation.Record) recordTable {
+	return keytable.Merge(table, records, (*revocation.Record).GetKeyID, func(known, added []*revocation.Record) []*revocation.Record {
+		union, _ := revocation.Set(known).AddRecords(added)
+		return union
+	})
 }
 
 // removeRecords removes those that have expired at now or exceed the limit, and those that only a cache outside sources has supplied.
@@ -54,22 +63,40 @@ func (u *recordUnion) removeRecords(sources []*source, now time.Time) {
 	}
 	isDue := !u.nextExpiry.IsZero() && now.After(u.nextExpiry)
 	for address, supplied := range u.byCache {
-		isDue = isDue || !isConfigured(address) || len(supplied.Set) > revocation.MaxViewRecordCount
+		isDue = isDue || !isConfigured(address) || supplied.table.Len() > revocation.MaxViewRecordCount
 	}
 	if !isDue {
 		return
 	}
 	next := recordUnion{byCache: map[string]cacheRecords{}}
+	var removedIDs []model.KeyID
 	for address, supplied := range u.byCache {
-		if supplied.Set = supplied.RemoveExpired(now); isConfigured(address) {
-			next.byCache[address] = supplied
-			next.all, _ = next.all.AddRecords(supplied.Set)
-			for _, record := range supplied.Set {
-				next.nextExpiry = clock.SelectEarliestSet(next.nextExpiry, record.ExpiresAt)
-			}
+		var kept recordTable
+		if isConfigured(address) {
+			kept = removeExpiredRecords(supplied.table, now)
+			next.byCache[address] = cacheRecords{kept, supplied.cursor}
+		}
+		removedIDs = append(removedIDs, kept.ListChangedIDs(supplied.table)...)
+		for record := range kept.All() {
+			next.nextExpiry = clock.SelectEarliestSet(next.nextExpiry, record.ExpiresAt)
 		}
 	}
+	next.all = u.all.ReplaceItems(removedIDs, func(id model.KeyID, _ []*revocation.Record) []*revocation.Record {
+		var union revocation.Set
+		for _, supplied := range next.byCache {
+			union, _ = union.AddRecords(supplied.table.FindItems(id))
+		}
+		return union
+	})
 	*u = next
+}
+
+// removeExpiredRecords is revocation.Set.RemoveExpired.
+func removeExpiredRecords(table recordTable, now time.Time) recordTable {
+	if table.Len() > revocation.MaxViewRecordCount {
+		return keytable.New(revocation.Set(table.ListItems()).RemoveExpired(now)...)
+	}
+	return table.DeleteIDs(table.ListMatchingIDs(func(record *revocation.Record) bool { return record.IsExpired(now) }))
 }
 
 // GetRevocationCursor implements rtr.RevocationReceiver.
@@ -116,17 +143,9 @@ func (s *cacheSession) storeRecords() {
 	}
 }
 
-// listRetiredKeys returns View.RetiredKeys. A cache of release 0.3.0 states them itself.
-func (s *selector) listRetiredKeys(hasSameRecords bool) []rtr.RetiredKey {
-	if !hasSameRecords {
-		s.recordedRetiredKeys = rtr.ListRetiredKeys(s.records.all, time.Time{})
-	}
-	if len(s.adopted.RetiredKeys) == 0 {
-		return s.recordedRetiredKeys
-	}
-	hasRecord := func(key rtr.RetiredKey) bool { return s.records.all.FindRecord(key.KeyID) != nil }
-	stated := slices.DeleteFunc(slices.Clone(s.adopted.RetiredKeys), hasRecord)
-	return sortedset.Union(s.recordedRetiredKeys, stated, func(x, y rtr.RetiredKey) int { return x.Compare(y.KeyID) })
+// listRetiredKeys returns View.RetiredKeys.
+func (s *selector) listRetiredKeys() []rtr.RetiredKey {
+	return slices.DeleteFunc(slices.Clone(s.adopted.RetiredKeys), func(key rtr.RetiredKey) bool { return s.records.all.HasID(key.KeyID) })
 }
 
 // HasSettledRevocation reports whether two caches have supplied a record of an emergency on the key, and the view was read
@@ -140,7 +159,7 @@ func (c *Client) HasSettledRevocation(id model.KeyID, now Instant) bool {
 	}
 	latestTime := now.Wall.Add(current.ReadAt - now.Boot - time.Duration(c.selector.cycle))
 	for _, supplied := range c.selector.records.byCache {
-		if record := supplied.FindRecord(id); record != nil && !record.IsRetired() && record.RevokedAt.Before(latestTime) {
+		if record := supplied.table.FindItem(id); record != nil && !record.IsRetired() && record.RevokedAt.Before(latestTime) {
 			cacheCount++
 		}
 	}

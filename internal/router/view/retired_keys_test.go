@@ -1,6 +1,7 @@
 package view
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/revocation"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -18,8 +20,8 @@ func (f *selectorFixture) deliverRetired(index int, serial uint64, keys []Key, r
 	for _, id := range retiredIDs {
 		retired = append(retired, rtr.RetiredKey{KeyID: id, RevokedAt: f.now.Wall})
 	}
-	f.setUpdate(index, &rtr.Update{Extended: true, Version: 1, Data: rtr.Data{Keys: keys, RetiredKeys: retired,
-		ROAs: &roa.Table{}, ReadAt: f.now.Boot, Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: serial}}}})
+	f.setUpdate(index, &rtr.Update{Extended: true, Version: 1, Keys: keytable.New(keys...), RetiredKeys: retired,
+		ROAs: &roa.Table{}, ReadAt: f.now.Boot, Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: serial}}})
 }
 
 // receiveRecords precedes an update or an error of the cache.
@@ -37,6 +39,17 @@ func (f *selectorFixture) receiveRecords(index int, cause revocation.Cause, keys
 func (f *selectorFixture) deliverRevoked(index int, serial uint64, keys []Key, revoked ...byte) {
 	f.receiveRecords(index, revocation.CauseEmergency, createKeys(revoked...)...)
 	f.deliverAttested(index, serial, 0, keys)
+}
+
+// listRemovedKeys returns the keys of the test network that find reports, the latest first.
+func listRemovedKeys(view *View, find func(*View, model.KeyID) (time.Time, bool)) []model.KeyID {
+	ids := slices.DeleteFunc(view.ListRemovedKeys(64500), func(id model.KeyID) bool { _, isFound := find(view, id); return !isFound })
+	slices.SortFunc(ids, func(x, y model.KeyID) int {
+		left, _ := find(view, x)
+		right, _ := find(view, y)
+		return right.Compare(left)
+	})
+	return ids
 }
 
 func TestChangeOfRetiredKeysAloneChangesTheView(t *testing.T) {
@@ -71,11 +84,11 @@ func TestRetiredKeyIsKnownWithoutHavingBeenHeldAndDisplacesNoCompromisedKey(t *t
 	f.advanceTime(0)
 	assert.Equal(t, [][65]byte{keys[1].PublicKey}, f.view.ListWithdrawnPoints(keys[1].KeyID))
 	assert.True(t, f.view.IsRetired(keys[2].KeyID))
-	assert.Equal(t, []model.KeyID{keys[0].KeyID}, f.view.ListRevokedKeys(3))
+	assert.Equal(t, []model.KeyID{keys[0].KeyID}, listRemovedKeys(f.view, (*View).FindRevokedKey))
 
 	version := f.view.KeysVersion
 	f.deliverRevoked(1, 1, nil, 3) // An emergency ends the retirement, whichever cache tells of it.
 	assert.NotEqual(t, version, f.view.KeysVersion)
-	assert.Equal(t, []model.KeyID{keys[1].KeyID}, f.view.ListRetiredKeys(3))
-	assert.Equal(t, []model.KeyID{keys[2].KeyID, keys[0].KeyID}, f.view.ListRevokedKeys(3))
+	assert.Equal(t, []model.KeyID{keys[1].KeyID}, listRemovedKeys(f.view, (*View).FindRetiredKey))
+	assert.Equal(t, []model.KeyID{keys[2].KeyID, keys[0].KeyID}, listRemovedKeys(f.view, (*View).FindRevokedKey))
 }

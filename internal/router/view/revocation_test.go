@@ -13,6 +13,7 @@ import (
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/revocation"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -126,15 +127,15 @@ func TestEndOfFreshViewIsForeseen(t *testing.T) {
 		},
 		"short Expire Interval": func(f *selectorFixture) {
 			f.setUpdate(0, &rtr.Update{Version: 1, ExpireInterval: testCycle,
-				Data: rtr.Data{Keys: createKeys(1), ROAs: &roa.Table{}, ReadAt: f.now.Boot}})
+				Keys: keytable.New(createKeys(1)...), ROAs: &roa.Table{}, ReadAt: f.now.Boot})
 		},
 	} {
 		f := newSelectorFixture(t)
 		setDeadline(f)
 		f.advanceTime(testCycle / 2)
-		assert.False(t, f.view.IsExpiring(&f.view.Keys[0], f.cycle, f.now), name)
+		assert.False(t, f.view.IsExpiring(&f.view.Keys.ListItems()[0], f.cycle, f.now), name)
 		f.advanceTime(f.view.ExpiresAt - f.now.Boot - 2*f.cycle.PollInterval())
-		assert.True(t, f.view.IsExpiring(&f.view.Keys[0], f.cycle, f.now), name)
+		assert.True(t, f.view.IsExpiring(&f.view.Keys.ListItems()[0], f.cycle, f.now), name)
 	}
 }
 
@@ -168,7 +169,7 @@ func (s repositoryState) deriveNext(random *rand.Rand, number byte) repositorySt
 		s.lostASN = 0
 	case action <= 4 || key.SKI[0] == 0: // Each network keeps its first key.
 		s.objects = append(s.objects, Key{KeyID: model.KeyID{ASN: key.ASN, SKI: model.SKI{number}}})
-		slices.SortFunc(s.objects, compareKeyIDs)
+		slices.SortFunc(s.objects, rtr.CompareKeyContent)
 	case action == 5:
 		s.federationRevoked = append(slices.Clone(s.federationRevoked), key)
 		s.revoked = append(slices.Clone(s.revoked), key)
@@ -185,9 +186,9 @@ func (f *selectorFixture) deliverState(cache, serial int, state repositoryState)
 		return
 	}
 	f.receiveRecords(cache, revocation.CauseEmergency, state.revoked...)
-	update := &rtr.Update{Extended: true, HasRevocations: true, Version: 1, Data: rtr.Data{
-		Keys: state.listKeys(cache), ROAs: &roa.Table{}, ReadAt: state.lastCurrentAt - time.Millisecond,
-		Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: uint64(serial)}}}}
+	update := &rtr.Update{Extended: true, HasRevocations: true, Version: 1,
+		Keys: keytable.New(state.listKeys(cache)...), ROAs: &roa.Table{}, ReadAt: state.lastCurrentAt - time.Millisecond,
+		Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: uint64(serial)}}}
 	if state.lostASN != 0 {
 		update.DegradedASNs = []uint32{state.lostASN}
 	}
@@ -239,7 +240,7 @@ func checkRandomSelection(t *testing.T, seed uint64) int {
 		if selected < 0 || f.view.Expired || !f.view.Attested && f.selected != previousSource {
 			continue
 		}
-		for _, key := range previousKeys {
+		for _, key := range previousKeys.ListItems() {
 			wasPublished := slices.ContainsFunc(history[:serials[selected]+1], func(s repositoryState) bool {
 				return slices.Contains(s.objects, key)
 			})
@@ -266,7 +267,7 @@ func checkKeysReturn(f *selectorFixture, cache int, history []repositoryState, s
 		f.deliverState(cache, len(history)+index, state)
 	}
 	for _, key := range state.listKeys(ledgerCache) {
-		require.True(f.t, f.view.hasKey(key.KeyID), "seed %d: cache %d has not restored %+v", seed, cache, f.withdrawals[key.KeyID])
+		require.True(f.t, f.view.hasKey(key.KeyID), "seed %d: cache %d has not restored %+v", seed, cache, f.withdrawals.FindItem(key.KeyID))
 	}
 }
 
@@ -343,7 +344,7 @@ func TestKeyThatWasMissingAtASessionsStartReturnsWithAnAnnouncementInALaterSessi
 	f.deliverLater(firstStandardCache, 1, 9)
 	f.restartRouter()
 	f.deliverLater(firstStandardCache, 9)
-	entry := f.withdrawals[createKeys(1)[0].KeyID]
+	entry := f.withdrawals.FindItem(createKeys(1)[0].KeyID)
 	require.Equal(t, Revoked, entry.Cause)
 	*entry.ResetSessionID++ // The cache has restarted again.
 	f.deliverLater(firstStandardCache, 1, 9)

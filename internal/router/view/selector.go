@@ -2,12 +2,10 @@ package view
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
-	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/aspa"
@@ -55,15 +53,13 @@ type selector struct {
 	adopted  *rtr.Update
 	// contentChangedAt is when an adopted update last changed the keys or the ROAs.
 	contentChangedAt time.Duration
-	// nextKeyExpiry is the earliest expiry in view.Keys, or zero if there is none.
+	// nextKeyExpiry is no later than the earliest expiry in view.Keys, and zero only if there is none.
 	nextKeyExpiry time.Time
 	records       recordUnion
 	batches       revocation.HeldBatches
 	// repositoryClock has arrived with the latest records.
 	repositoryClock clock.Remote
-	// recordedRetiredKeys lists the retired keys in view.records.
-	recordedRetiredKeys []rtr.RetiredKey
-	withdrawals         withdrawalSet
+	withdrawals     withdrawalSet
 	// savedView has the key IDs and the epoch of an earlier process's last view, and savedSource the address of its cache.
 	savedView   View
 	savedSource string
@@ -74,7 +70,7 @@ func (s *selector) getLastView() *View { return cmp.Or(s.view, &s.savedView) }
 // updateView reevaluates the view and the origins after a change of the sources or of the time.
 func (s *selector) updateView(now Instant) {
 	s.records.removeRecords(s.sources, now.Wall)
-	if s.view != nil && !sortedset.IsSame(s.view.records, s.records.all) {
+	if s.view != nil && s.view.records != s.records.all {
 		s.setView(*s.view, true, now)
 	}
 	for _, candidate := range s.sources {
@@ -102,7 +98,7 @@ func (s *selector) applyExpiries(now Instant) {
 	if deadline, ok := s.getViewDeadline(); ok && now.Boot >= deadline {
 		s.setView(View{Position: s.view.Position, Attested: s.view.Attested, Expired: true,
 			ReadAt: min(s.view.ReadAt, now.Boot-s.cycle.FreshnessLimit()), ROAs: &roa.Table{}}, true, now)
-	} else if !s.nextKeyExpiry.IsZero() && !now.Wall.Before(s.nextKeyExpiry) {
+	} else if hasPassed(s.nextKeyExpiry, now.Wall) {
 		s.setView(*s.view, true, now)
 	}
 }
@@ -190,7 +186,7 @@ func (s *selector) allowsAttested(candidate *source, now time.Duration) bool {
 // view. Different content needs a fault of the selected cache, or two caches that disagree would
 // alternate with every read.
 func (s *selector) allowsOtherCache(update *rtr.Update, now time.Duration) bool {
-	isEmpty := len(s.view.Keys) == 0 && s.view.ROAs.Len() == 0
+	isEmpty := s.view.Keys.Len() == 0 && s.view.ROAs.Len() == 0
 	if s.selected.update == nil || isEmpty || s.isNearlyStale(s.view.ReadAt, now) || len(update.DegradedASNs) < len(s.view.DegradedASNs) {
 		return true
 	}
@@ -201,8 +197,7 @@ func (s *selector) allowsOtherCache(update *rtr.Update, now time.Duration) bool 
 		return update.HasRevocations // The other cache runs release 0.3.0.
 	}
 	// The records apply whichever cache is selected, so a cache that has one earlier does not differ.
-	hasSameKeys := sortedset.IsSame(update.Keys, s.adopted.Keys) ||
-		slices.Equal(rtr.RemoveRevokedKeys(update.Keys, s.records.all), rtr.RemoveRevokedKeys(s.adopted.Keys, s.records.all))
+	hasSameKeys := len(slices.DeleteFunc(update.Keys.ListChangedIDs(s.adopted.Keys), s.records.all.HasID)) == 0
 	return hasSameKeys && slices.Equal(update.RetiredKeys, s.adopted.RetiredKeys) && update.ROAs.Equal(s.view.ROAs)
 }
 
@@ -248,9 +243,6 @@ func (s *selector) adoptSource(candidate *source, now Instant) {
 		// This position includes everything that the previous read returned.
 		next.ReadAt = max(next.ReadAt, previous.ReadAt)
 	}
-	if previous != nil && !previous.Expired && sortedset.IsSame(update.Keys, s.adopted.Keys) && len(update.Keys) == len(previous.Keys) {
-		next.Keys = previous.Keys
-	}
 	isSameSource := s.selected == candidate
 	s.selected, s.adopted = candidate, update
 	s.setView(next, isSameSource, now)
@@ -262,23 +254,20 @@ func (s *selector) adoptSource(candidate *source, now Instant) {
 // setView removes expired and revoked keys from next and installs it, unless it equals the current view.
 func (s *selector) setView(next View, isSameSource bool, now Instant) {
 	previous := cmp.Or(s.view, &View{})
-	hasSameRecords := sortedset.IsSame(s.records.all, previous.records)
-	if next.records = s.records.all; !hasSameRecords || !sortedset.IsSame(next.Keys, previous.Keys) {
-		next.Keys = rtr.RemoveRevokedKeys(next.Keys, next.records)
-	}
-	next.RetiredKeys, next.RepositoryClock = s.listRetiredKeys(hasSameRecords), s.repositoryClock
-	if !sortedset.IsSame(next.Keys, previous.Keys) || !s.nextKeyExpiry.IsZero() && !now.Wall.Before(s.nextKeyExpiry) {
-		next.Keys, s.nextKeyExpiry = removeExpiredKeys(next.Keys, now.Wall)
-	}
+	next.records, next.RetiredKeys, next.RepositoryClock = s.records.all, s.listRetiredKeys(), s.repositoryClock
+	// The other keys have passed these checks for previous.
+	uncheckedIDs := slices.Concat(next.Keys.ListChangedIDs(previous.Keys), next.records.ListChangedIDs(previous.records))
+	next.Keys = removeRevokedKeys(next.Keys, uncheckedIDs, next.records)
+	next.Keys = s.removeExpiredKeys(next.Keys, uncheckedIDs, now.Wall)
 	next.KeysVersion = previous.KeysVersion + 1
-	if s.view != nil && (sortedset.IsSame(next.Keys, previous.Keys) || slices.Equal(next.Keys, previous.Keys)) {
+	if s.view != nil && next.Keys.Equal(previous.Keys) {
 		next.Keys = previous.Keys
-		if hasSameRecords && (sortedset.IsSame(next.RetiredKeys, previous.RetiredKeys) || slices.Equal(next.RetiredKeys, previous.RetiredKeys)) {
+		if next.records == previous.records && slices.Equal(next.RetiredKeys, previous.RetiredKeys) {
 			next.KeysVersion = previous.KeysVersion
 		}
 	}
 	if next.KeysVersion != previous.KeysVersion || !isSameSource {
-		if derived := s.deriveWithdrawals(&next, now); !maps.Equal(derived, s.withdrawals) {
+		if derived := s.deriveWithdrawals(&next, uncheckedIDs, now); derived != s.withdrawals {
 			s.withdrawals, next.KeysVersion = derived, previous.KeysVersion+1
 		}
 	}
@@ -293,16 +282,31 @@ func (s *selector) setView(next View, isSameSource bool, now Instant) {
 	}
 }
 
-// removeExpiredKeys does not modify keys. It also returns the earliest expiry of the remaining keys.
-func removeExpiredKeys(keys []Key, now time.Time) (remaining []Key, nextExpiry time.Time) {
-	isExpired := func(key Key) bool { return !key.ExpiresAt.IsZero() && !now.Before(key.ExpiresAt) }
-	if slices.ContainsFunc(keys, isExpired) {
-		keys = slices.DeleteFunc(slices.Clone(keys), isExpired)
-	}
-	for index := range keys {
-		if expiry := keys[index].ExpiresAt; !expiry.IsZero() && (nextExpiry.IsZero() || expiry.Before(nextExpiry)) {
-			nextExpiry = expiry
-		}
-	}
-	return keys, nextExpiry
+// removeRevokedKeys returns keys without those of ids that have a record.
+func removeRevokedKeys(keys rtr.KeyTable, ids []model.KeyID, records recordTable) rtr.KeyTable {
+	return keys.DeleteIDs(slices.DeleteFunc(slices.Clone(ids), func(id model.KeyID) bool { return !records.HasID(id) }))
 }
+
+// removeExpiredKeys checks the keys of ids, or all keys once s.nextKeyExpiry has passed, and updates that field.
+func (s *selector) removeExpiredKeys(keys rtr.KeyTable, ids []model.KeyID, now time.Time) rtr.KeyTable {
+	isExpired := func(key Key) bool {
+		if hasPassed(key.ExpiresAt, now) {
+			return true
+		}
+		s.nextKeyExpiry = clock.SelectEarliestSet(s.nextKeyExpiry, key.ExpiresAt)
+		return false
+	}
+	if hasPassed(s.nextKeyExpiry, now) {
+		s.nextKeyExpiry = time.Time{}
+		ids = keys.ListMatchingIDs(isExpired)
+	}
+	return keys.ReplaceItems(ids, func(_ model.KeyID, items []Key) []Key {
+		if slices.ContainsFunc(items, isExpired) {
+			return slices.DeleteFunc(slices.Clone(items), isExpired)
+		}
+		return items
+	})
+}
+
+// hasPassed is false for a zero expiry.
+func hasPassed(expiry, now time.Time) bool { return !expiry.IsZero() && !now.Before(expiry) }

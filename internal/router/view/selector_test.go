@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -21,7 +22,7 @@ func createKeys(numbers ...byte) (keys []Key) {
 }
 
 func hasKeys(view *View, numbers ...byte) bool {
-	return view != nil && slices.EqualFunc(view.Keys, numbers, func(key Key, number byte) bool { return key.SKI[0] == number })
+	return view != nil && slices.EqualFunc(view.Keys.ListItems(), numbers, func(key Key, number byte) bool { return key.SKI[0] == number })
 }
 
 // selectorFixture drives a selector of three sources on simulated clocks.
@@ -50,19 +51,23 @@ func (f *selectorFixture) setUpdate(index int, update *rtr.Update) {
 }
 
 func (f *selectorFixture) deliverAttested(index int, serial uint64, age time.Duration, keys []Key) {
-	f.setUpdate(index, &rtr.Update{Extended: true, HasRevocations: true, Version: 1, Data: rtr.Data{Keys: keys, ROAs: &roa.Table{},
-		ReadAt: f.now.Boot - age, Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: serial}}}})
+	f.deliverTable(index, serial, age, keytable.New(keys...))
+}
+
+func (f *selectorFixture) deliverTable(index int, serial uint64, age time.Duration, keys rtr.KeyTable) {
+	f.setUpdate(index, &rtr.Update{Extended: true, HasRevocations: true, Version: 1, Keys: keys, ROAs: &roa.Table{},
+		ReadAt: f.now.Boot - age, Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: serial}}})
 }
 
 func (f *selectorFixture) deliverStandard(index int, version uint8, keys []Key) {
 	f.setUpdate(index, &rtr.Update{Version: version, ExpireInterval: 2 * time.Hour,
-		Data: rtr.Data{Keys: keys, ROAs: &roa.Table{}, ReadAt: f.now.Boot}})
+		Keys: keytable.New(keys...), ROAs: &roa.Table{}, ReadAt: f.now.Boot})
 }
 
 func (f *selectorFixture) expectView(age time.Duration, numbers ...byte) {
 	f.t.Helper()
 	if actualAge := f.now.Boot - f.view.ReadAt; actualAge != age || !hasKeys(f.view, numbers...) {
-		f.t.Fatalf("view has age %s and keys %v, expected age %s and key numbers %v", actualAge, f.view.Keys, age, numbers)
+		f.t.Fatalf("view has age %s and keys %v, expected age %s and key numbers %v", actualAge, f.view.Keys.ListItems(), age, numbers)
 	}
 }
 
@@ -78,8 +83,8 @@ func TestLowerPositionNeitherAppliesNorRenews(t *testing.T) {
 func TestHigherEpochOutranksHigherSerial(t *testing.T) {
 	f := newSelectorFixture(t)
 	f.deliverAttested(0, 100, 0, createKeys(1))
-	f.setUpdate(1, &rtr.Update{Extended: true, Version: 1, Data: rtr.Data{Keys: createKeys(2), ROAs: &roa.Table{},
-		ReadAt: f.now.Boot - time.Second, Attestation: model.Attestation{Position: model.Position{Epoch: 2, Serial: 1}}}})
+	f.setUpdate(1, &rtr.Update{Extended: true, Version: 1, Keys: keytable.New(createKeys(2)...), ROAs: &roa.Table{},
+		ReadAt: f.now.Boot - time.Second, Attestation: model.Attestation{Position: model.Position{Epoch: 2, Serial: 1}}})
 	f.deliverAttested(0, 101, 0, createKeys(1))
 	f.expectView(time.Second, 2)
 }

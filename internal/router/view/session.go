@@ -56,8 +56,7 @@ func newCacheSession(owner *Client, config sessionConfig) *cacheSession {
 
 func (s *cacheSession) createClientOptions() rtr.ClientOptions {
 	return rtr.ClientOptions{Address: s.address, PlainTCP: s.isPlainTCP, ROAOnly: s.isROASource,
-		Credentials: s.owner.options.Credentials, Cycle: s.owner.options.Cycle, Handler: s, Revocations: s, Batches: s,
-		SharedKeys: &s.owner.sharedKeys}
+		Credentials: s.owner.options.Credentials, Cycle: s.owner.options.Cycle, Handler: s, Revocations: s, Batches: s}
 }
 
 // VerifyAttestation implements rtr.Handler.
@@ -87,7 +86,7 @@ func (c *Client) applyTrustUpdate(update *rtr.Update, applied []byte, cacheName 
 func (s *cacheSession) storeUpdate(update *rtr.Update) {
 	s.owner.mutex.Lock()
 	defer s.owner.mutex.Unlock()
-	update.ROAs = s.owner.selector.findEqualROAs(update.ROAs)
+	s.owner.selector.shareMemory(update)
 	if s.latest == nil {
 		s.owner.options.Logger.Info("cache synchronized", "cache", s.config.Address, "attested", update.Extended, "relay", s.relayPeer)
 	}

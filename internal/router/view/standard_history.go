@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -24,10 +23,10 @@ type standardHistory struct {
 	confirmation *rtr.Update
 }
 
-func compareKeyIDs(x, y Key) int { return x.Compare(y.KeyID) }
-
-func hasSameKeyIDs(left, right []Key) bool {
-	return sortedset.IsSame(left, right) || slices.EqualFunc(left, right, func(x, y Key) bool { return x.KeyID == y.KeyID })
+func hasSameKeyIDs(left, right rtr.KeyTable) bool {
+	return left.Len() == right.Len() && !slices.ContainsFunc(left.ListChangedIDs(right), func(id model.KeyID) bool {
+		return len(left.FindItems(id)) != len(right.FindItems(id))
+	})
 }
 
 // recordHistory compares a standard candidate's update with its previous one, candidate.retained.
@@ -37,7 +36,7 @@ func (s *selector) recordHistory(candidate *source, now time.Duration) {
 		return
 	}
 	candidate.keysSince, candidate.hasChanged = now, previous != nil
-	var previousKeys []Key
+	var previousKeys rtr.KeyTable
 	if previous != nil {
 		previousKeys = previous.Keys
 	} else if s.savedSource == candidate.address || s.savedSource == "" {
@@ -47,17 +46,18 @@ func (s *selector) recordHistory(candidate *source, now time.Duration) {
 		candidate.withdrawn, candidate.restoredAt = map[model.KeyID]withdrawal{}, map[model.KeyID]time.Duration{}
 	}
 	listed := &View{Keys: update.Keys}
-	for _, key := range previousKeys {
-		if listed.hasKey(key.KeyID) {
+	changedIDs := update.Keys.ListChangedIDs(previousKeys)
+	for _, id := range changedIDs {
+		if listed.hasKey(id) {
 			continue
 		}
-		entry := withdrawal{KeyID: key.KeyID, Cause: Revoked, Source: candidate.address}
-		if !listed.HasKeysOf(key.ASN) {
+		entry := withdrawal{KeyID: id, Cause: Revoked, Source: candidate.address}
+		if !listed.HasKeysOf(id.ASN) {
 			entry.Cause = PossiblyRevoked
 		} else if previous == nil || previous.GetSessionID() != update.GetSessionID() {
 			entry.ResetSessionID = new(update.GetSessionID())
 		}
-		candidate.withdrawn[key.KeyID] = entry
+		candidate.withdrawn[id] = entry
 	}
 	for id := range candidate.withdrawn {
 		if listed.hasKey(id) {
@@ -65,17 +65,17 @@ func (s *selector) recordHistory(candidate *source, now time.Duration) {
 		}
 	}
 	maps.DeleteFunc(candidate.restoredAt, func(id model.KeyID, _ time.Duration) bool {
-		return s.withdrawals[id].Cause != PossiblyRevoked && s.withdrawals[id].ResetSessionID == nil
+		return s.withdrawals.FindItem(id).Cause != PossiblyRevoked && s.withdrawals.FindItem(id).ResetSessionID == nil
 	})
 	if previous != nil && previous.GetSessionID() == update.GetSessionID() {
-		for change := range sortedset.Diff(previous.Keys, update.Keys, compareKeyIDs) {
-			if id := change.Item.KeyID; !change.Withdraw && s.withdrawals[id].ResetSessionID != nil {
+		for _, id := range changedIDs {
+			if len(listed.FindKeys(id)) > len(previousKeys.FindItems(id)) && s.withdrawals.FindItem(id).ResetSessionID != nil {
 				candidate.restoredAt[id] = now
 			}
 		}
 	}
 	maps.DeleteFunc(candidate.withdrawn, func(id model.KeyID, _ withdrawal) bool {
-		cause := s.withdrawals[id].Cause
+		cause := s.withdrawals.FindItem(id).Cause
 		return listed.hasKey(id) || cause == Revoked || cause == NotWithdrawn && !s.getLastView().hasKey(id)
 	})
 }
@@ -95,14 +95,12 @@ func (s *selector) isBehindView(candidate *source) bool {
 			return false
 		}
 	}
-	listed := &View{Keys: update.Keys}
-	lacksKey := slices.ContainsFunc(s.view.Keys, func(key Key) bool { return !listed.hasKey(key.KeyID) })
-	hasMissedChange := s.selected.hasChanged && candidate.keysSince < s.selected.keysSince
-	return lacksKey && (hasMissedChange || s.listsRevokedKey(update))
-}
-
-func (s *selector) listsRevokedKey(update *rtr.Update) bool {
-	return slices.ContainsFunc(update.Keys, func(key Key) bool {
-		return s.withdrawals[key.KeyID].Cause == Revoked || s.records.all.FindRecord(key.KeyID) != nil
+	// The view has no revoked key, so both kinds are among the differences.
+	changedIDs := update.Keys.ListChangedIDs(s.view.Keys)
+	lacksKey := slices.ContainsFunc(changedIDs, func(id model.KeyID) bool { return !update.Keys.HasID(id) })
+	listsRevokedKey := slices.ContainsFunc(changedIDs, func(id model.KeyID) bool {
+		return update.Keys.HasID(id) && s.view.GetWithdrawalCause(id) == Revoked
 	})
+	hasMissedChange := s.selected.hasChanged && candidate.keysSince < s.selected.keysSince
+	return lacksKey && (hasMissedChange || listsRevokedKey)
 }

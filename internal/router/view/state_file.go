@@ -12,10 +12,11 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/revocation"
+	"pathseal.example/pathseal/internal/rpki/keytable"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 const (
@@ -32,7 +33,7 @@ type savedState struct {
 	records     map[string]cacheRecords
 	withdrawals withdrawalSet
 	// keys reveals what a standard cache withdraws while the router is down. Only the IDs are saved.
-	keys    []Key
+	keys    rtr.KeyTable
 	view    viewOrigin
 	batches revocation.HeldBatches
 }
@@ -72,9 +73,9 @@ func (s *selector) getSavedState() savedState {
 }
 
 func (s savedState) countItems() int {
-	count := len(s.withdrawals) + len(s.keys) + 2*s.batches.CountBytes()/maxBytesPerItem
+	count := s.withdrawals.Len() + s.keys.Len() + 2*s.batches.CountBytes()/maxBytesPerItem
 	for _, supplied := range s.records {
-		count += len(supplied.Set)
+		count += supplied.table.Len()
 	}
 	return count
 }
@@ -85,8 +86,8 @@ func (s savedState) encodeChange(previous savedState) []byte {
 	for address, supplied := range s.records {
 		known := previous.records[address]
 		var added []*revocation.Record
-		if !sortedset.IsSame(supplied.Set, known.Set) {
-			added = supplied.ListAdditions(known.Set)
+		for _, id := range supplied.table.ListChangedIDs(known.table) {
+			added = append(added, supplied.table.FindItems(id)...)
 		}
 		if len(added) > 0 || supplied.cursor != known.cursor {
 			change.Caches[address] = cacheChange{revocation.AppendRecords(nil, added), supplied.cursor}
@@ -97,21 +98,18 @@ func (s savedState) encodeChange(previous savedState) []byte {
 			change.RemovedCaches = append(change.RemovedCaches, address)
 		}
 	}
-	for id, entry := range s.withdrawals {
-		if previous.withdrawals[id] != entry {
-			change.Withdrawals = append(change.Withdrawals, entry)
-		}
-	}
-	for id := range previous.withdrawals {
-		if s.withdrawals[id].Cause == NotWithdrawn {
+	for _, id := range s.withdrawals.ListChangedIDs(previous.withdrawals) {
+		if entries := s.withdrawals.FindItems(id); len(entries) > 0 {
+			change.Withdrawals = append(change.Withdrawals, entries...)
+		} else {
 			change.EndedWithdrawals = append(change.EndedWithdrawals, id)
 		}
 	}
-	for key := range sortedset.Diff(previous.keys, s.keys, compareKeyIDs) {
-		if key.Withdraw {
-			change.RemovedKeys = append(change.RemovedKeys, key.Item.KeyID)
-		} else {
-			change.AddedKeys = append(change.AddedKeys, key.Item.KeyID)
+	for _, id := range s.keys.ListChangedIDs(previous.keys) {
+		if !s.keys.HasID(id) {
+			change.RemovedKeys = append(change.RemovedKeys, id)
+		} else if !previous.keys.HasID(id) {
+			change.AddedKeys = append(change.AddedKeys, id)
 		}
 	}
 	for _, batch := range s.batches {
@@ -140,8 +138,7 @@ func parseChanges(frames [][]byte) ([]stateChange, error) {
 // restoreState applies changes to a new selector.
 func (s *selector) restoreState(changes []stateChange) {
 	records, cursors := map[string][]*revocation.Record{}, map[string]revocation.Cursor{}
-	keys := map[model.KeyID]bool{}
-	s.withdrawals = withdrawalSet{}
+	keys, withdrawals := map[model.KeyID]Key{}, map[model.KeyID]withdrawal{}
 	for _, change := range changes {
 		for address, cache := range change.Caches {
 			parsed, _ := revocation.ParseRecords(cache.Records) // The frame has a checksum.
@@ -152,16 +149,16 @@ func (s *selector) restoreState(changes []stateChange) {
 		}
 		for _, entry := range change.Withdrawals {
 			entry.observedAt = s.startedAt
-			s.withdrawals[entry.KeyID] = entry
+			withdrawals[entry.KeyID] = entry
 		}
 		for _, id := range change.EndedWithdrawals {
-			delete(s.withdrawals, id)
+			delete(withdrawals, id)
 		}
 		for _, id := range change.RemovedKeys {
 			delete(keys, id)
 		}
 		for _, id := range change.AddedKeys {
-			keys[id] = true
+			keys[id] = Key{KeyID: id}
 		}
 		for _, content := range change.AddedBatches {
 			if _, batch, err := revocation.ParseBatch(content); err == nil {
@@ -175,9 +172,8 @@ func (s *selector) restoreState(changes []stateChange) {
 	for address, supplied := range records {
 		s.records.addRecords(address, supplied, cursors[address])
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(keys), model.KeyID.Compare) {
-		s.savedView.Keys = append(s.savedView.Keys, Key{KeyID: id})
-	}
+	s.savedView.Keys = keytable.New(slices.Collect(maps.Values(keys))...)
+	s.withdrawals = keytable.New(slices.Collect(maps.Values(withdrawals))...)
 }
 
 // stateFile appends each change of a selector's savedState.

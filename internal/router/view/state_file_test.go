@@ -39,14 +39,14 @@ func TestFileOfThePreviousReleaseIsMigrated(t *testing.T) {
 	for range 2 {
 		restored := runClientOnce(t, directory)
 		require.NoFileExists(t, filepath.Join(directory, previousFileName))
-		require.Len(t, restored.records.all, 2)
-		require.Equal(t, keys[0].PublicKey, restored.records.all[0].PublicKey)
-		require.False(t, restored.records.all[0].IsRetired())
-		require.True(t, restored.records.all[1].IsRetired())
-		require.Equal(t, Revoked, restored.withdrawals[keys[2].KeyID].Cause)
-		require.EqualValues(t, 3, *restored.withdrawals[keys[2].KeyID].ResetSessionID)
-		require.Equal(t, Unavailable, restored.withdrawals[keys[3].KeyID].Cause)
-		require.Equal(t, []Key{{KeyID: keys[4].KeyID}}, restored.savedView.Keys)
+		require.Len(t, restored.records.all.ListItems(), 2)
+		require.Equal(t, keys[0].PublicKey, restored.records.all.ListItems()[0].PublicKey)
+		require.False(t, restored.records.all.ListItems()[0].IsRetired())
+		require.True(t, restored.records.all.ListItems()[1].IsRetired())
+		require.Equal(t, Revoked, restored.withdrawals.FindItem(keys[2].KeyID).Cause)
+		require.EqualValues(t, 3, *restored.withdrawals.FindItem(keys[2].KeyID).ResetSessionID)
+		require.Equal(t, Unavailable, restored.withdrawals.FindItem(keys[3].KeyID).Cause)
+		require.Equal(t, []Key{{KeyID: keys[4].KeyID}}, restored.savedView.Keys.ListItems())
 		require.Equal(t, viewOrigin{7, "cache:323"}, restored.getSavedState().view)
 	}
 }
@@ -86,6 +86,6 @@ func FuzzStateFrame(f *testing.F) {
 		restored.restoreState(changes)
 		changes, _ = parseChanges([][]byte{restored.getSavedState().encodeChange(savedState{})})
 		repeated.restoreState(changes)
-		require.Equal(t, restored.savedView.Keys, repeated.savedView.Keys)
+		require.Equal(t, restored.savedView.Keys.ListItems(), repeated.savedView.Keys.ListItems())
 	})
 }

@@ -70,7 +70,7 @@ func (s *tunnelSession) HandleUpdate(update *rtr.Update) {
 	}
 	s.isSynchronized = true
 	c.mutex.Lock()
-	update.ROAs = c.selector.findEqualROAs(update.ROAs)
+	c.selector.shareMemory(update)
 	c.selector.setConfirmation(update, ReadClocks())
 	c.updateView()
 	isCurrent := c.needsTunnel() && clock.Now()-update.ReadAt < c.selector.cycle.MaxExpectedViewAge()
@@ -120,7 +120,7 @@ const minConfirmingVersion = 2
 // withholdsKeys reports whether the view lacks keys that its standard cache lists.
 func (s *selector) withholdsKeys() bool {
 	return s.view != nil && !s.view.Attested && !s.view.Expired && !s.isOrphaned() && s.selected.update == s.adopted &&
-		len(s.view.Keys) < len(s.adopted.Keys)
+		s.view.Keys.Len() < s.adopted.Keys.Len()
 }
 
 // awaitsConfirmation reports whether a later read of the repository could restore a key.
@@ -132,6 +132,6 @@ func (s *selector) awaitsConfirmation() bool {
 // A recovery can lose a revocation, so the epoch must be that of the withdrawal, if that is known.
 func (h *standardHistory) isConfirmed(entry withdrawal) bool {
 	update := h.confirmation
-	return update != nil && update.ReadAt >= max(h.keysSince, entry.observedAt) && (&View{Keys: update.Keys}).hasKey(entry.KeyID) &&
+	return update != nil && update.ReadAt >= max(h.keysSince, entry.observedAt) && update.Keys.HasID(entry.KeyID) &&
 		!slices.Contains(update.DegradedASNs, entry.ASN) && (entry.Epoch == 0 || entry.Epoch == update.Attestation.Position.Epoch)
 }

@@ -7,14 +7,15 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 // deliverConfirmation delivers a read of this moment in epoch 1, after change, if that is not nil, has modified it.
 func (f *selectorFixture) deliverConfirmation(change func(*rtr.Update), numbers ...byte) {
-	update := &rtr.Update{Extended: true, Version: minConfirmingVersion, Data: rtr.Data{Keys: createKeys(numbers...), ROAs: &roa.Table{},
-		ReadAt: f.now.Boot, Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: 1}}}}
+	update := &rtr.Update{Extended: true, Version: minConfirmingVersion, Keys: keytable.New(createKeys(numbers...)...), ROAs: &roa.Table{},
+		ReadAt: f.now.Boot, Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: 1}}}
 	if change != nil {
 		change(update)
 	}
@@ -28,7 +29,7 @@ func TestConfirmationRestoresOnlyAReannouncedKeyThatTheRepositoryHas(t *testing.
 		isRestored bool
 	}{
 		"current read":            {nil, true},
-		"revoked":                 {func(u *rtr.Update) { u.Keys = createKeys(9) }, false},
+		"revoked":                 {func(u *rtr.Update) { u.Keys = keytable.New(createKeys(9)...) }, false},
 		"before the announcement": {func(u *rtr.Update) { u.ReadAt -= time.Second }, false},
 		"degraded network":        {func(u *rtr.Update) { u.DegradedASNs = []uint32{64500} }, false},
 		"after a recovery":        {func(u *rtr.Update) { u.Attestation.Position.Epoch++ }, false},

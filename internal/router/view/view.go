@@ -13,7 +13,6 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
-	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -69,11 +68,11 @@ type View struct {
 	ExpiresAt time.Duration
 	// Expired means that the view has been emptied, at ExpiresAt or after its cache was removed.
 	Expired bool
-	// Keys is sorted by ASN and SKI and holds no expired key.
-	Keys []Key
-	// RetiredKeys lists, sorted, the keys whose revocation was scheduled.
+	// Keys holds no expired key.
+	Keys rtr.KeyTable
+	// RetiredKeys lists, sorted, the retired keys that a cache of release 0.3.0 has stated, and that have no record.
 	RetiredKeys []rtr.RetiredKey
-	// RepositoryClock is the clock of the times in RetiredKeys. It is not set until a cache has stated it to this process with a record.
+	// RepositoryClock is the clock of the times of FindRetiredKey. It is not set until a cache has stated it to this process with a record.
 	RepositoryClock clock.Remote
 	// KeysVersion changes when Keys, RetiredKeys, a revocation record or a withdrawal does.
 	KeysVersion uint64
@@ -82,7 +81,7 @@ type View struct {
 	// DegradedASNs lists networks whose keys are older than Position.
 	DegradedASNs []uint32
 
-	records       revocation.Set
+	records       recordTable
 	withdrawals   withdrawalSet
 	sourceAddress string
 	// isOrphaned means that ExpiresAt reflects the removal of the view's cache.
@@ -114,21 +113,27 @@ func (v *View) FindKeys(id model.KeyID) []Key {
 	if v == nil {
 		return nil
 	}
-	start := v.findKeyIndex(id)
-	end := start
-	for end < len(v.Keys) && v.Keys[end].KeyID == id {
-		end++
-	}
-	return v.Keys[start:end]
+	return v.Keys.FindItems(id)
 }
 
 // ListChangedKeys returns, sorted, the IDs whose public keys differ from those in previous, which may be nil.
 // A changed expiry does not count.
-func (v *View) ListChangedKeys(previous *View) (ids []model.KeyID) {
-	for change := range sortedset.Diff(cmp.Or(previous, &View{}).Keys, v.Keys, rtr.CompareKeyContent) {
+func (v *View) ListChangedKeys(previous *View) []model.KeyID {
+	return slices.DeleteFunc(v.Keys.ListChangedIDs(cmp.Or(previous, &View{}).Keys), func(id model.KeyID) bool {
+		return slices.EqualFunc(previous.FindKeys(id), v.FindKeys(id), func(x, y Key) bool { return x.PublicKey == y.PublicKey })
+	})
+}
+
+// ListChangedIDs returns, sorted, the IDs whose keys, record, retirement or withdrawal differ from those in previous, which may be nil.
+func (v *View) ListChangedIDs(previous *View) []model.KeyID {
+	previous = cmp.Or(previous, &View{})
+	ids := slices.Concat(v.Keys.ListChangedIDs(previous.Keys), v.records.ListChangedIDs(previous.records),
+		v.withdrawals.ListChangedIDs(previous.withdrawals))
+	compare := func(x, y rtr.RetiredKey) int { return cmp.Or(x.Compare(y.KeyID), x.RevokedAt.Compare(y.RevokedAt)) }
+	for change := range sortedset.Diff(previous.RetiredKeys, v.RetiredKeys, compare) {
 		ids = append(ids, change.Item.KeyID)
 	}
-	return slices.Compact(ids)
+	return sortedset.New(ids, model.KeyID.Compare)
 }
 
 // FindRetiredKey returns the time of a scheduled revocation that no emergency on the key's router has followed.
@@ -136,6 +141,9 @@ func (v *View) ListChangedKeys(previous *View) (ids []model.KeyID) {
 func (v *View) FindRetiredKey(id model.KeyID) (revokedAt time.Time, isRetired bool) {
 	if v == nil {
 		return time.Time{}, false
+	}
+	if record := v.records.FindItem(id); record != nil && record.IsRetired() && !record.RevokedAt.IsZero() {
+		return record.RevokedAt, true
 	}
 	index, isRetired := slices.BinarySearchFunc(v.RetiredKeys, id, rtr.RetiredKey.Compare)
 	if !isRetired {
@@ -153,15 +161,7 @@ func (v *View) IsRetired(id model.KeyID) bool {
 func (v *View) hasKey(id model.KeyID) bool { return len(v.FindKeys(id)) > 0 }
 
 // HasKeysOf reports whether the view has a key of network asn.
-func (v *View) HasKeysOf(asn uint32) bool {
-	index := v.findKeyIndex(model.KeyID{ASN: asn})
-	return index < len(v.Keys) && v.Keys[index].ASN == asn
-}
-
-func (v *View) findKeyIndex(id model.KeyID) int {
-	index, _ := slices.BinarySearchFunc(v.Keys, id, func(key Key, id model.KeyID) int { return key.Compare(id) })
-	return index
-}
+func (v *View) HasKeysOf(asn uint32) bool { return len(v.Keys.FindNetwork(asn)) > 0 }
 
 // IsExpiring reports whether key, one of Keys, foreseeably leaves the view within the expiry margin.
 func (v *View) IsExpiring(key *Key, cycle model.Cycle, now Instant) bool {
@@ -173,9 +173,9 @@ func (v *View) ListExpiringKeys(asn uint32, cycle model.Cycle, now Instant) (ids
 	if v.ComputeFreshTime(cycle, now.Boot) <= 0 {
 		return nil
 	}
-	for index := v.findKeyIndex(model.KeyID{ASN: asn}); index < len(v.Keys) && v.Keys[index].ASN == asn; index++ {
-		if isCertificateExpiring(&v.Keys[index], cycle, now) {
-			ids = append(ids, v.Keys[index].KeyID)
+	for _, key := range v.Keys.FindNetwork(asn) {
+		if isCertificateExpiring(&key, cycle, now) {
+			ids = append(ids, key.KeyID)
 		}
 	}
 	return ids

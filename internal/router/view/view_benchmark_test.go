@@ -7,16 +7,16 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/revocation"
+	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
-// BenchmarkAdoptOneRollover measures a view of the continental preset that three caches deliver, with the state file
-// and the lists for the peers. As many keys are retired as are valid, and as many have had an emergency.
+// BenchmarkAdoptOneRollover measures a view of the continental preset that three caches deliver, with the state file.
+// As many keys are retired as are valid, and as many have had an emergency.
 func BenchmarkAdoptOneRollover(b *testing.B) {
-	const keyCount, listedCount = 7200, 2048
+	const keyCount = 7200
 	f := newSelectorFixture(nil)
 	random := rand.New(rand.NewPCG(1, 1))
 	drawKey := func() Key {
@@ -34,27 +34,28 @@ func BenchmarkAdoptOneRollover(b *testing.B) {
 		keys = append(keys, drawKey())
 		records = append(records, drawRecord(drawKey().KeyID, revocation.CauseScheduled), drawRecord(drawKey().KeyID, revocation.CauseEmergency))
 	}
-	slices.SortFunc(keys, rtr.CompareKeyContent)
 	serial := uint64(0)
-	deliverView := func(changes ...sortedset.Change[Key]) {
+	var tables [3]rtr.KeyTable
+	deliverView := func(removed []model.KeyID, added ...Key) {
 		serial++
-		previous := keys
 		for index, source := range f.sources {
-			keys, _ = sortedset.ApplyOrReuse(previous, slices.Clone(changes), rtr.CompareKeyContent, keys)
+			update := &rtr.Update{Keys: tables[index].DeleteIDs(removed).SetItems(added), ROAs: &roa.Table{}}
+			f.shareMemory(update)
+			tables[index] = update.Keys
 			f.records.addRecords(source.address, slices.Clone(records), revocation.Cursor{Length: serial})
-			f.deliverAttested(index, serial, time.Second-time.Duration(index), keys)
+			f.deliverTable(index, serial, time.Second-time.Duration(index), update.Keys)
 			current := f.getSavedState()
 			current.encodeChange(f.saved)
 			f.saved = current
 		}
-		f.view.ListRevokedKeys(listedCount / 2)
-		f.view.ListRetiredKeys(listedCount)
 	}
-	deliverView()
+	f.updateView(f.now)
+	deliverView(nil, keys...)
 	b.ReportAllocs()
 	for b.Loop() {
-		old := keys[random.IntN(len(keys))]
-		records = []*revocation.Record{drawRecord(old.KeyID, revocation.CauseScheduled)}
-		deliverView(sortedset.Change[Key]{Item: old, Withdraw: true}, sortedset.Change[Key]{Item: drawKey()})
+		index := random.IntN(len(keys))
+		old := keys[index].KeyID
+		keys[index], records = drawKey(), []*revocation.Record{drawRecord(old, revocation.CauseScheduled)}
+		deliverView([]model.KeyID{old}, keys[index])
 	}
 }

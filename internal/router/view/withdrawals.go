@@ -1,14 +1,15 @@
 package view
 
 import (
+	"cmp"
 	"encoding/hex"
-	"maps"
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/revocation"
+	"pathseal.example/pathseal/internal/rpki/keytable"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 const (
@@ -51,18 +52,18 @@ type withdrawal struct {
 	observedAt time.Duration
 }
 
-// withdrawalSet holds the keys that have left the view. It is immutable.
-type withdrawalSet map[model.KeyID]withdrawal
+// withdrawalSet holds the keys that have left the view. No key of the view is among them.
+type withdrawalSet = keytable.Table[withdrawal]
 
 // GetWithdrawalCause returns why the key is missing from the view, if that is known. A nil view has no withdrawals.
 func (v *View) GetWithdrawalCause(id model.KeyID) WithdrawalCause {
 	if v == nil {
 		return NotWithdrawn
 	}
-	if v.records.FindRecord(id) != nil {
+	if v.records.HasID(id) {
 		return Revoked
 	}
-	return v.withdrawals[id].Cause
+	return v.withdrawals.FindItem(id).Cause
 }
 
 // ListWithdrawnPoints returns the public keys of a revoked or withdrawn key, if they are recorded.
@@ -70,10 +71,10 @@ func (v *View) ListWithdrawnPoints(id model.KeyID) [][65]byte {
 	if v == nil {
 		return nil
 	}
-	if record := v.records.FindRecord(id); record != nil && record.HasPublicKey() {
+	if record := v.records.FindItem(id); record != nil && record.HasPublicKey() {
 		return [][65]byte{record.PublicKey}
 	}
-	return v.withdrawals[id].listPoints()
+	return v.withdrawals.FindItem(id).listPoints()
 }
 
 func (w withdrawal) listPoints() (points [][65]byte) {
@@ -126,55 +127,55 @@ func (s *selector) mayRestore(candidate *source, entry withdrawal) bool {
 }
 
 // removeWithdrawnKeys returns the keys of candidate without those that must stay withdrawn.
-func (s *selector) removeWithdrawnKeys(candidate *source) []Key {
-	isRevoked := func(key Key) bool {
-		entry, isWithdrawn := s.withdrawals[key.KeyID]
-		return isWithdrawn && !s.mayRestore(candidate, entry)
-	}
+func (s *selector) removeWithdrawnKeys(candidate *source) rtr.KeyTable {
 	keys := candidate.update.Keys
-	if slices.ContainsFunc(keys, isRevoked) {
-		return slices.DeleteFunc(slices.Clone(keys), isRevoked)
+	if s.withdrawals.Len() == 0 {
+		return keys
 	}
-	return keys
+	return keys.DeleteIDs(slices.DeleteFunc(keys.ListChangedIDs(cmp.Or(s.view, &View{}).Keys), func(id model.KeyID) bool {
+		return !s.withdrawals.HasID(id) || s.mayRestore(candidate, s.withdrawals.FindItem(id))
+	}))
 }
 
-// deriveWithdrawals returns the withdrawals of the view next.
-func (s *selector) deriveWithdrawals(next *View, now Instant) withdrawalSet {
-	derived := make(withdrawalSet, len(s.withdrawals))
-	listed := &View{Keys: s.adopted.Keys}
-	for id, entry := range s.withdrawals {
-		if entry.Cause == PossiblyRevoked && !listed.hasKey(id) && s.adopted.ReadAt >= entry.observedAt {
-			current := s.classifyWithdrawal(next, id, now)
-			if current.Cause == Revoked || entry.Source == "" && current.Source != "" {
-				current.PublicKeys = entry.PublicKeys
-				entry = current
-			}
+// deriveWithdrawals returns the withdrawals of the view next. changedIDs has at least those whose record has changed.
+func (s *selector) deriveWithdrawals(next *View, changedIDs []model.KeyID, now Instant) withdrawalSet {
+	last := s.getLastView()
+	isExpired := func(entry withdrawal) bool { return now.Wall.Sub(entry.WithdrawnAt) > withdrawalLifetime }
+	dueIDs := s.withdrawals.ListMatchingIDs(func(entry withdrawal) bool { return entry.Cause == PossiblyRevoked || isExpired(entry) })
+	ids := slices.Concat(changedIDs, dueIDs, next.Keys.ListChangedIDs(last.Keys))
+	derived := s.withdrawals.ReplaceItems(ids, func(id model.KeyID, _ []withdrawal) []withdrawal {
+		if record := next.records.FindItem(id); next.hasKey(id) || record != nil && record.HasPublicKey() {
+			return nil
 		}
-		derived[id] = entry
-	}
-	for change := range sortedset.Diff(s.getLastView().Keys, next.Keys, compareKeyIDs) {
-		if id := change.Item.KeyID; change.Withdraw {
-			entry := s.classifyWithdrawal(next, id, now)
-			for _, key := range s.getLastView().FindKeys(id) {
-				if key.PublicKey != [65]byte{} {
-					entry.PublicKeys += hex.EncodeToString(key.PublicKey[:])
-				}
-			}
-			derived[id] = entry
+		if entry := s.deriveWithdrawal(next, id, now); entry.Cause != NotWithdrawn && !isExpired(entry) {
+			return []withdrawal{entry}
 		}
-	}
-	maps.DeleteFunc(derived, func(id model.KeyID, entry withdrawal) bool {
-		record := next.records.FindRecord(id)
-		return next.hasKey(id) || record != nil && record.HasPublicKey() || now.Wall.Sub(entry.WithdrawnAt) > withdrawalLifetime
+		return nil
 	})
-	if excessCount := len(derived) - maxWithdrawalCount; excessCount > 0 {
-		for _, entry := range derived.listOldestFirst()[:excessCount] {
-			delete(derived, entry.KeyID)
-		}
+	if excessCount := derived.Len() - maxWithdrawalCount; excessCount > 0 {
+		oldestFirst := slices.SortedFunc(derived.All(), func(x, y withdrawal) int { return x.WithdrawnAt.Compare(y.WithdrawnAt) })
+		derived = keytable.New(oldestFirst[excessCount:]...).ShareMemory(derived)
 	}
 	return derived
 }
 
-func (s withdrawalSet) listOldestFirst() []withdrawal {
-	return slices.SortedFunc(maps.Values(s), func(x, y withdrawal) int { return x.WithdrawnAt.Compare(y.WithdrawnAt) })
+// deriveWithdrawal returns the withdrawal of a key that next lacks, which is zero if no view has had the key.
+func (s *selector) deriveWithdrawal(next *View, id model.KeyID, now Instant) withdrawal {
+	if keys := s.getLastView().FindKeys(id); len(keys) > 0 {
+		entry := s.classifyWithdrawal(next, id, now)
+		for _, key := range keys {
+			if key.PublicKey != [65]byte{} {
+				entry.PublicKeys += hex.EncodeToString(key.PublicKey[:])
+			}
+		}
+		return entry
+	}
+	entry := s.withdrawals.FindItem(id)
+	if entry.Cause == PossiblyRevoked && !s.adopted.Keys.HasID(id) && s.adopted.ReadAt >= entry.observedAt {
+		if current := s.classifyWithdrawal(next, id, now); current.Cause == Revoked || entry.Source == "" && current.Source != "" {
+			current.PublicKeys = entry.PublicKeys
+			return current
+		}
+	}
+	return entry
 }

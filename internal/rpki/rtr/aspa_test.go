@@ -92,7 +92,7 @@ func TestClientDowngradesToVersionOne(t *testing.T) {
 		require.EqualValues(t, 1, cache.expectPDUs(typeResetQuery)[0].getVersion(), name)
 		cache.addResponse(1, keyChange{Item: createKey(1)})
 		cache.expectPDUs()
-		require.Len(t, testutil.ReceiveValue(t, testTimeout, events.updates).Keys, 1, name)
+		require.Len(t, testutil.ReceiveValue(t, testTimeout, events.updates).Keys.ListItems(), 1, name)
 	}
 }
 

@@ -30,7 +30,7 @@ type Handler interface {
 	// VerifyAttestation is called before each Update of an extended session. An error ends the session.
 	VerifyAttestation(model.Attestation) error
 	// HandleUpdate receives the immutable result of each complete transfer, even an empty one.
-	// The Handler may replace ROAs with an equal table, which the Client then uses as its own.
+	// The Handler may replace Keys and ROAs with equal tables, which the Client then uses as its own.
 	HandleUpdate(*Update)
 	// HandleProbes receives the cache's complete, sorted probe list.
 	HandleProbes([]api.Probe)
@@ -53,8 +53,6 @@ type ClientOptions struct {
 	Revocations RevocationReceiver
 	// Batches is optional, and requires Revocations.
 	Batches BatchHolder
-	// SharedKeys may be nil.
-	SharedKeys *SharedKeys
 	// Identity, unless zero, is the only server that is accepted.
 	Identity identity.Identity
 	// DialRelay, if set, replaces the TCP connection to Address. It must return when the context of Run ends.
@@ -105,7 +103,7 @@ func (c *Client) setBase(update *Update) {
 		return
 	}
 	limit := update.ExpireInterval / 2
-	if !c.options.ROAOnly && (len(update.Keys) > 0 || c.hasServedKeys) {
+	if !c.options.ROAOnly && (update.Keys.Len() > 0 || c.hasServedKeys) {
 		limit = min(limit, c.options.Cycle/2)
 		c.hasServedKeys = true
 	}

@@ -88,7 +88,7 @@ func (s *clientSession) waitForNextQuery(deadline time.Time, checkInterval time.
 }
 
 func (s *clientSession) queryCache() (*Update, error) {
-	result := Update{Data: Data{ROAs: &roa.Table{}}, Extended: s.extended, HasRevocations: s.isSubscribed}
+	result := Update{ROAs: &roa.Table{}, Extended: s.extended, HasRevocations: s.isSubscribed}
 	output := encoder{version: s.version}
 	base := s.client.base
 	isIncremental := base != nil && base.Version == s.version && base.Extended == s.extended && base.HasRevocations == s.isSubscribed
@@ -125,7 +125,7 @@ func (s *clientSession) queryCache() (*Update, error) {
 	s.hasInheritedVersion = false
 	result.sessionID = response.getField()
 	result.Version = s.version
-	return s.receiveTransfer(&transfer{result: result, base: base, sharedKeys: s.client.options.SharedKeys})
+	return s.receiveTransfer(&transfer{result: result, base: base})
 }
 
 func (s *clientSession) receiveTransfer(pending *transfer) (*Update, error) {

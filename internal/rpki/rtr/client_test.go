@@ -38,7 +38,9 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 	client, events := startClient(t, address, federation.IssueCredentials(64500, identity.RoleRouter, "r1"))
 	expectData := func() {
 		t.Helper()
-		actual := testutil.ReceiveValue(t, testTimeout, events.updates).Data
+		update := testutil.ReceiveValue(t, testTimeout, events.updates)
+		actual := Data{Keys: update.Keys.ListItems(), ROAs: update.ROAs, ASPAs: update.ASPAs, Attestation: update.Attestation,
+			ReadAt: update.ReadAt, DegradedASNs: update.DegradedASNs, RetiredKeys: update.RetiredKeys, TrustUpdate: update.TrustUpdate}
 		if actual.ReadAt > data.ReadAt || actual.ReadAt < data.ReadAt-testTimeout {
 			t.Errorf("ReadAt is %s, expected a lower bound of %s", actual.ReadAt, data.ReadAt)
 		}
@@ -220,7 +222,7 @@ func checkTruncatedTransfer(t *testing.T, version uint8) {
 	cache.addResponse(1)
 	cache.expectPDUs()
 	for range 2 {
-		if keys := testutil.ReceiveValue(t, testTimeout, events.updates).Keys; !slices.Equal(keys, []Key{createKey(1)}) {
+		if keys := testutil.ReceiveValue(t, testTimeout, events.updates).Keys.ListItems(); !slices.Equal(keys, []Key{createKey(1)}) {
 			t.Errorf("keys are %v, expected only key 1", keys)
 		}
 	}

@@ -45,7 +45,7 @@ func (h invariantHandler) VerifyAttestation(model.Attestation) error { return ni
 func (h invariantHandler) HandleError(error, bool)                   {}
 
 func (h invariantHandler) HandleUpdate(update *Update) {
-	if !slices.IsSortedFunc(update.Keys, compareKeys) || update.ROAs == nil || update.ReadAt > clock.Now() {
+	if !slices.IsSortedFunc(update.Keys.ListItems(), compareKeys) || update.ROAs == nil || update.ReadAt > clock.Now() {
 		h.t.Errorf("update %+v is unsorted, has no ROA table or was read in the future", update)
 	}
 }

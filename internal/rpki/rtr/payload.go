@@ -11,6 +11,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/revocation"
 	"pathseal.example/pathseal/internal/rpki/aspa"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -33,6 +34,9 @@ type RetiredKey struct {
 	RevokedAt time.Time
 }
 
+// KeyTable holds the keys of each ID in the order of their public keys.
+type KeyTable = keytable.Table[Key]
+
 // Data is the immutable content of a cache. A standard session carries only Keys, ROAs and ASPAs.
 type Data struct {
 	Keys []Key
@@ -44,7 +48,7 @@ type Data struct {
 	ReadAt time.Duration
 	// DegradedASNs lists networks whose keys are older than the attested position.
 	DegradedASNs []uint32
-	// Revocations, which may be nil, is sent to the routers that subscribe. An Update does not have it.
+	// Revocations, which may be nil, is sent to the routers that subscribe.
 	Revocations *revocation.Log
 	// RetiredKeys stands in for the revocation records on a session with release 0.3.0.
 	RetiredKeys []RetiredKey

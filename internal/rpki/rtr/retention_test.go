@@ -12,10 +12,10 @@ func TestLatestUpdateKeepsNoEarlierOneAlive(t *testing.T) {
 	server, address := startServer(t, ServerOptions{})
 	server.Publish(createData(1))
 	_, events := startClient(t, address, nil)
-	firstKey := weak.Make(&testutil.ReceiveValue(t, testTimeout, events.updates).Keys[0])
+	firstKey := weak.Make(&testutil.ReceiveValue(t, testTimeout, events.updates).Keys.FindItems(createKey(1).KeyID)[0])
 	for number := 2; number <= 5; number++ {
 		server.Publish(createData(number))
-		for testutil.ReceiveValue(t, testTimeout, events.updates).Keys[0].KeyID != createKey(number).KeyID {
+		for !testutil.ReceiveValue(t, testTimeout, events.updates).Keys.HasID(createKey(number).KeyID) {
 			continue // A periodic query has returned the previous data.
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 )
 
 // The client's cycle is an hour, so only the cache's intervals can cause these queries.
@@ -36,7 +37,7 @@ func TestRefreshIntervalIsShortenedOnlyForKeysInUse(t *testing.T) {
 		expected  time.Duration
 	}{{false, nil, time.Hour}, {true, []Key{{}}, time.Hour}, {false, []Key{{}}, 5 * time.Minute}} {
 		client := NewClient(ClientOptions{Cycle: 10 * time.Minute, ROAOnly: test.isROAOnly})
-		client.setBase(&Update{Data: Data{Keys: test.keys}, ExpireInterval: 2 * time.Hour, refreshInterval: time.Hour})
+		client.setBase(&Update{Keys: keytable.New(test.keys...), ExpireInterval: 2 * time.Hour, refreshInterval: time.Hour})
 		assert.Equal(t, test.expected, client.refreshDelay)
 	}
 }

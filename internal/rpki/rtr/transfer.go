@@ -7,13 +7,24 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki/aspa"
+	"pathseal.example/pathseal/internal/rpki/keytable"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 // Update is a cache's complete data after one End of Data. On a standard session, ReadAt is the
 // time of the query that the End of Data answered.
 type Update struct {
-	Data
+	Keys KeyTable
+	// These fields are as in Data.
+	ROAs         *roa.Table
+	ASPAs        *aspa.Table
+	Attestation  model.Attestation
+	ReadAt       time.Duration
+	DegradedASNs []uint32
+	RetiredKeys  []RetiredKey
+	TrustUpdate  []byte
 	// Extended means that the attestation is verified and that the age and the key expiries are known.
 	Extended bool
 	// HasRevocations means that ClientOptions.Revocations has every record of the read. RetiredKeys is then empty.
@@ -41,7 +52,6 @@ type transfer struct {
 	result Update
 	// base is the session's previous result, if there is one.
 	base        *Update
-	sharedKeys  *SharedKeys
 	keys        []keyChange
 	roas        roa.Delta
 	retiredKeys []retiredKeyChange
@@ -89,7 +99,7 @@ func (t *transfer) addPDU(message pdu) (complete bool, err error) {
 	default:
 		return false, newError(CodeCorruptData, "PDU type %d is not allowed in a response", message.getType())
 	}
-	keyCount := max(len(t.keys)-len(t.result.Keys), len(t.retiredKeys)-len(t.result.RetiredKeys))
+	keyCount := max(len(t.keys)-t.result.Keys.Len(), len(t.retiredKeys)-len(t.result.RetiredKeys))
 	return false, checkCounts(keyCount, t.roas.Len()-t.result.ROAs.Len())
 }
 
@@ -112,7 +122,7 @@ func (t *transfer) applyChanges(endOfData pdu) (err error) {
 		result.refreshInterval, result.retryInterval = readInterval(12, 1, 86400), readInterval(16, 1, 7200)
 		result.ExpireInterval = readInterval(20, 600, expireSeconds)
 	}
-	result.Keys, err = t.sharedKeys.applyChanges(result.Keys, t.keys)
+	result.Keys, err = applyKeyChanges(result.Keys, t.keys)
 	if err != nil {
 		return convertApplyError(err)
 	}
@@ -133,7 +143,18 @@ func (t *transfer) applyChanges(endOfData pdu) (err error) {
 	t.keys = nil
 	t.roas = roa.Delta{}
 	t.retiredKeys = nil
-	return cmp.Or(checkCounts(max(len(result.Keys), len(result.RetiredKeys)), result.ROAs.Len()), checkASPASize(result.ASPAs.GetSize()))
+	return cmp.Or(checkCounts(max(result.Keys.Len(), len(result.RetiredKeys)), result.ROAs.Len()), checkASPASize(result.ASPAs.GetSize()))
+}
+
+// applyKeyChanges is sortedset.Apply for a table.
+func applyKeyChanges(keys KeyTable, changes []keyChange) (result KeyTable, err error) {
+	getID := func(change keyChange) model.KeyID { return change.Item.KeyID }
+	result = keytable.Merge(keys, changes, getID, func(items []Key, changes []keyChange) []Key {
+		items, applyErr := sortedset.Apply(items, changes, compareKeys)
+		err = cmp.Or(err, applyErr)
+		return items
+	})
+	return result, err
 }
 
 func checkCounts(keyCount, roaCount int) error {
