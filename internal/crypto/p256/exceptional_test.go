@@ -93,7 +93,7 @@ func (f *batchFixture) checkItem(name string, item VerifyItem, expected bool) {
 // isExceptional reports whether a valid item reaches verifyComplete, which it
 // detects by giving that function a different key.
 func (f *batchFixture) isExceptional(item VerifyItem, tier, batchLength int) bool {
-	item.Key = &PublicKey{standard: f.neighbors[0].Key.standard, cached: cachedPoint{point: item.Key.cached.point}}
+	item.Key = &PublicKey{encoded: f.neighbors[0].Key.encoded, cached: cachedPoint{point: item.Key.cached.point}}
 	pinTier(getEngines()[0], &item.Key.cached, tier)
 	return !f.verifyInBatch(item, batchLength, 0)
 }

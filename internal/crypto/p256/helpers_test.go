@@ -103,5 +103,5 @@ func newPinnedCache(e engine, generatorTier int) *tableCache {
 
 func verifyWithStandardLibrary(item *VerifyItem) bool {
 	r, s := new(big.Int).SetBytes(item.Signature[:32]), new(big.Int).SetBytes(item.Signature[32:])
-	return item.Key != nil && ecdsa.Verify(item.Key.standard, item.Digest[:], r, s)
+	return item.Key != nil && ecdsa.Verify(item.Key.convertToStandard(), item.Digest[:], r, s)
 }

@@ -40,18 +40,36 @@ func TableBytes() int { return getProcessCache().getUsedBytes() }
 func BackendName() string { return getEngines()[0].getName() }
 
 // PublicKey is a point on the curve, with a table that grows as the key is used.
+// A router holds thousands, so it refers to no other object until it is used.
 type PublicKey struct {
-	standard *ecdsa.PublicKey
-	cached   cachedPoint
+	cached  cachedPoint
+	encoded [65]byte
 }
 
 // NewPublicKey parses a 65-byte SEC 1 point and checks that it is on the curve.
 func NewPublicKey(uncompressed []byte) (*PublicKey, error) {
-	standard, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), uncompressed)
-	if err != nil {
-		return nil, fmt.Errorf("invalid P-256 public key: %w", err)
+	key := &PublicKey{}
+	if err := key.SetPoint(uncompressed); err != nil {
+		return nil, err
 	}
-	return &PublicKey{standard: standard, cached: cachedPoint{point: decodePoint(uncompressed)}}, nil
+	return key, nil
+}
+
+// SetPoint is NewPublicKey in the memory of k, which must be the zero value. An error leaves it so.
+func (k *PublicKey) SetPoint(uncompressed []byte) error {
+	if _, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), uncompressed); err != nil {
+		return fmt.Errorf("invalid P-256 public key: %w", err)
+	}
+	k.cached.point, k.encoded = decodePoint(uncompressed), [65]byte(uncompressed)
+	return nil
+}
+
+// GetPoint returns the uncompressed point.
+func (k *PublicKey) GetPoint() [65]byte { return k.encoded }
+
+func (k *PublicKey) convertToStandard() *ecdsa.PublicKey {
+	standard, _ := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), k.encoded[:]) // SetPoint has checked it.
+	return standard
 }
 
 // decodePoint converts a validated uncompressed point.
@@ -98,7 +116,7 @@ func VerifyBatch(items []VerifyItem) (aggregateFailed bool) {
 func (item *VerifyItem) verifyComplete() {
 	digest := item.Digest
 	item.Hint = Hint{}
-	item.Valid = ecdsa.VerifyASN1(item.Key.standard, digest[:], item.Signature.AppendDER(make([]byte, 0, MaxDERLength)))
+	item.Valid = ecdsa.VerifyASN1(item.Key.convertToStandard(), digest[:], item.Signature.AppendDER(make([]byte, 0, MaxDERLength)))
 }
 
 // PrivateKey is a P-256 signing key.

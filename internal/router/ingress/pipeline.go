@@ -132,8 +132,8 @@ func (p *Pipeline) WithdrawKeys(ids []model.KeyID, switchValidator func(*rib.Tx)
 	}
 	p.isReplacingKey.Store(false)
 	for _, key := range withdrawn {
-		for _, publicKey := range key.publicKeys {
-			publicKey.Release()
+		for index := range key.publicKeys {
+			key.publicKeys[index].Release()
 		}
 	}
 }

@@ -14,8 +14,7 @@ import (
 
 // Key holds the public keys that share one (ASN, SKI). There is normally one.
 type Key struct {
-	points     [][65]byte
-	publicKeys []*p256.PublicKey
+	publicKeys []p256.PublicKey
 	// A retired key whose points are unknown has only ski. recovered is set by the first correct signature.
 	ski       model.SKI
 	recovered atomic.Pointer[p256.PublicKey]
@@ -23,17 +22,25 @@ type Key struct {
 	isWithdrawn bool
 	// extendedKey is the Key with fewer points that this one has replaced, or nil. It is withdrawn with this one.
 	extendedKey *Key
+	// single is the memory of publicKeys if there is one, which spares the garbage collector an object for each key.
+	single [1]p256.PublicKey
 }
 
 // NewKey returns nil if none of the uncompressed points is on P-256.
 func NewKey(points [][65]byte) *Key {
-	key := &Key{points: points}
-	for _, point := range points {
-		if publicKey, err := p256.NewPublicKey(point[:]); err == nil {
-			key.publicKeys = append(key.publicKeys, publicKey)
+	if len(points) == 0 {
+		return nil
+	}
+	key, count := &Key{}, 0
+	if key.publicKeys = key.single[:]; len(points) > 1 {
+		key.publicKeys = make([]p256.PublicKey, len(points))
+	}
+	for index := range points {
+		if key.publicKeys[count].SetPoint(points[index][:]) == nil {
+			count++
 		}
 	}
-	if len(key.publicKeys) == 0 {
+	if key.publicKeys = key.publicKeys[:count]; count == 0 {
 		return nil
 	}
 	return key
@@ -45,33 +52,40 @@ func NewRecoverableKey(ski model.SKI) *Key { return &Key{ski: ski} }
 // ExtendKey reports whether the new key k has every point of previous. If so, routes that previous has verified stay valid
 // until k is withdrawn.
 func (k *Key) ExtendKey(previous *Key) bool {
-	isMissing := func(point [65]byte) bool { return !slices.Contains(k.points, point) }
-	if len(previous.points) == 0 || slices.ContainsFunc(previous.points, isMissing) {
+	isMissing := func(point [65]byte) bool { return !slices.Contains(k.Points(), point) }
+	if len(previous.publicKeys) == 0 || slices.ContainsFunc(previous.Points(), isMissing) {
 		return false
 	}
 	k.extendedKey = previous
 	return true
 }
 
-// Points returns the points given to NewKey.
-func (k *Key) Points() [][65]byte { return k.points }
+// Points returns those of the points given to NewKey that are on P-256.
+func (k *Key) Points() (points [][65]byte) {
+	for index := range k.publicKeys {
+		points = append(points, k.publicKeys[index].GetPoint())
+	}
+	return points
+}
 
 // Verify checks one signature under every public key that shares the SKI.
 func (k *Key) Verify(digest [32]byte, signature *p256.Signature) bool {
 	if len(k.publicKeys) == 0 {
 		return recoverPublicKey(k.ski, &p256.VerifyItem{Digest: digest, Signature: *signature}) != nil
 	}
-	return slices.ContainsFunc(k.publicKeys, func(publicKey *p256.PublicKey) bool {
-		items := []p256.VerifyItem{{Key: publicKey, Digest: digest, Signature: *signature}}
-		p256.VerifyBatch(items)
-		return items[0].Valid
-	})
+	for index := range k.publicKeys {
+		items := []p256.VerifyItem{{Key: &k.publicKeys[index], Digest: digest, Signature: *signature}}
+		if p256.VerifyBatch(items); items[0].Valid {
+			return true
+		}
+	}
+	return false
 }
 
 // findPublicKey returns nil if the public key is unknown, and item was signed by no key with the SKI.
 func (k *Key) findPublicKey(item *p256.VerifyItem) *p256.PublicKey {
 	if len(k.publicKeys) > 0 {
-		return k.publicKeys[0]
+		return &k.publicKeys[0]
 	}
 	if k.recovered.Load() == nil {
 		k.recovered.CompareAndSwap(nil, recoverPublicKey(k.ski, item))

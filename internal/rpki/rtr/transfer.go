@@ -72,6 +72,9 @@ func (t *transfer) addPDU(message pdu) (complete bool, err error) {
 	case typeRouterKey:
 		if change, ok := parseRouterKey(message); ok {
 			change.Item.ExpiresAt = t.keyExpiry
+			if len(t.keys) == cap(t.keys) {
+				t.keys = slices.Grow(t.keys, len(t.keys)) // append would allocate five times the final size.
+			}
 			t.keys = append(t.keys, change)
 		}
 	case typeASPA:
