@@ -1,12 +1,6 @@
 package mutants
 
-import (
-	"cmp"
-
-	"pathseal.example/pathseal/internal/model"
-	"pathseal.example/pathseal/internal/revocation"
-	"pathseal.example/pathseal/simulation/scenario"
-)
+import "pathseal.example/pathseal/simulation/scenario"
 
 // issueMutant adds a fault, most often a known issue of v0.3.0. Seeds of profile must yield a finding of rule, which is its symptom.
 type issueMutant struct {
