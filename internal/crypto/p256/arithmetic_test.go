@@ -203,6 +203,24 @@ func TestTableEntries(t *testing.T) {
 	})
 }
 
+func TestTablesBuiltTogetherEqualSingleOnes(t *testing.T) {
+	random, layout := newRandom(6), tiers[compactTier].tableLayout
+	var points []entry
+	for len(points) < 17 {
+		points = append(points, decodePoint(multiplyGenerator(generateScalar(random))))
+	}
+	runOnEngines(t, func(t *testing.T, e engine) {
+		for count := 1; count <= len(points); count++ {
+			tables := e.buildTables(points[:count], layout)
+			for i := range count {
+				if !slices.Equal(tables[i].entries, e.buildTable(&points[i], layout).entries) {
+					t.Fatalf("table %d of %d differs from the result of buildTable", i, count)
+				}
+			}
+		}
+	})
+}
+
 // The packed fields have no spare bit, so every g is compared with unpacked division steps.
 func TestPackedStepsDoNotOverflow(t *testing.T) {
 	const scale = 1 << stepsPerPack

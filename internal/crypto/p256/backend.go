@@ -84,6 +84,7 @@ type engine interface {
 	verifyBatch(cache *tableCache, items []VerifyItem) (aggregateFailed bool)
 	signBatch(key *PrivateKey, digests [][32]byte, signatures []Signature, hints []Hint)
 	buildTable(point *entry, layout tableLayout) *table
+	buildTables(points []entry, layout tableLayout) []*table
 }
 
 func (b *backend[E]) getName() string { return b.name }

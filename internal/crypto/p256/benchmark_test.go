@@ -2,6 +2,7 @@ package p256
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 
@@ -123,4 +124,34 @@ func BenchmarkBuildTable(b *testing.B) {
 func BenchmarkDivide(b *testing.B) {
 	x := generatorPoint[0]
 	measurePerItem(b, 1, func(int) { fieldPrime.divide(&x, &generatorPoint[1], &x) })
+}
+
+// BenchmarkVerifyNewKeys is a router's share of a federation-wide emergency: batches under thousands of keys that it has not used,
+// at a rate that leaves the tables a quarter of their budget.
+func BenchmarkVerifyNewKeys(b *testing.B) {
+	const keyCount, batchLength, batchCount = 3600, 256, 120
+	random, engine := newRandom(1), getEngines()[0]
+	var signed []VerifyItem
+	for range keyCount {
+		signed = append(signed, newKeyPair(generateScalar(random)).signItems(engine, random, 1)...)
+	}
+	zipf := rand.NewZipf(random, 1.1, 20, keyCount-1)
+	items := make([]VerifyItem, batchLength)
+	b.ReportAllocs()
+	measurePerItem(b, 4*batchCount*batchLength, func(int) {
+		cache := newTableCache(DefaultTableBudget)
+		for _, item := range signed {
+			item.Key.cached = cachedPoint{point: item.Key.cached.point}
+		}
+		for batch := range 4 * batchCount {
+			if batch%batchCount == 0 {
+				cache.trimTables()
+			}
+			for i := range items {
+				items[i] = signed[zipf.Uint64()]
+				items[i].Hint = Hint{}
+			}
+			engine.verifyBatch(cache, items)
+		}
+	})
 }

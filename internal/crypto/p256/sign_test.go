@@ -223,7 +223,9 @@ func checkScratchIsErased[E comparable](t *testing.T, b *backend[E]) {
 	key := newKeyPair(generateScalar(newRandom(1)))
 	b.getSigningTable(false)
 	b.getSigningTable(true)
-	b.acquireWorkspace() // Discards the workspace that holds the table's public values.
+	for range 2 {
+		b.acquireWorkspace() // Discards the workspaces that hold the table's public values.
+	}
 	for _, count := range []int{2, 64, maxChunkLength + 1, 9} {
 		key.signItems(b, newRandom(2), count)
 		w := b.acquireWorkspace()

@@ -1,6 +1,9 @@
 package p256
 
-import "runtime"
+import (
+	"runtime"
+	"slices"
+)
 
 const scalarBits = 256
 
@@ -32,39 +35,72 @@ func (t *table) getWindow(index int) []entry {
 	return t.entries[index*t.countWindowEntries():][:t.countWindowEntries()]
 }
 
-// computePowers returns, in order, 2^(run*spacing + i) * point for run < runCount and i < runLength, which is at most spacing.
-func computePowers(b *backend[words], point *entry, runCount, runLength, spacing int) []entry {
-	count := runCount * runLength
-	w := b.acquireWorkspace()
-	defer w.release()
-	current := w.convertToXYZZ([]words{point[0]}, []words{point[1]})
-	all := w.convertToXYZZ(w.elements.allocate(count), w.elements.allocate(count))
+// computePowers returns, for each point in order, 2^(run*spacing + i) * point for run < runCount and i < runLength, which is
+// at most spacing. The result is memory of w.
+func (w *workspace[E]) computePowers(points []entry, runCount, runLength, spacing int) []entry {
+	count, width := runCount*runLength, w.countElements(len(points))
+	laneCount := width * w.laneCount
+	x, y := w.values.allocate(laneCount), w.values.allocate(laneCount)
+	for lane := range laneCount {
+		point := &points[min(lane, len(points)-1)]
+		x[lane], y[lane] = point[0], point[1]
+	}
+	current := w.convertToXYZZ(w.loadValues(&w.field, x), w.loadValues(&w.field, y))
+	all := w.convertToXYZZ(w.elements.allocate(count*width), w.elements.allocate(count*width))
 	for i := range count {
 		if i > 0 && i%runLength == 0 {
 			for range spacing - runLength {
 				w.doublePoints(&current)
 			}
 		}
-		all.x[i], all.y[i], all.zz[i], all.zzz[i] = current.x[0], current.y[0], current.zz[0], current.zzz[0]
+		for j := range width {
+			all.x[i*width+j], all.y[i*width+j], all.zz[i*width+j], all.zzz[i*width+j] = current.x[j], current.y[j], current.zz[j], current.zzz[j]
+		}
 		w.doublePoints(&current)
 	}
-	powers := make([]entry, count)
-	if !w.normalizePoints(powers, &all) {
+	byExponent, powers := w.entries.allocate(count*laneCount), w.entries.allocate(count*len(points))
+	if !w.normalizePoints(byExponent, &all) {
 		panic("p256: doubling a point of odd order gave the point at infinity")
+	}
+	for i := range powers {
+		powers[i] = byExponent[i%count*laneCount+i/count]
 	}
 	return powers
 }
 
-// buildTable doubles the filled part of every window in each step, using
-// (2j + 1 + 2*filled) * B = (2j + 1) * B + 2*filled * B.
+func (w *workspace[E]) computeTablePowers(points []entry, layout tableLayout) []entry {
+	return w.computePowers(points, layout.countWindows(), layout.windowBits, layout.windowBits*layout.passCount)
+}
+
 func (b *backend[E]) buildTable(point *entry, layout tableLayout) *table {
-	const additionsPerInversion = 1024
 	t := &table{tableLayout: layout}
 	t.allocateEntries()
-	windowCount := layout.countWindows()
-	powers := computePowers(b.scalar, point, windowCount, layout.windowBits, layout.windowBits*layout.passCount)
+	w := b.scalar.acquireWorkspace()
+	defer w.release()
+	b.fillWindows(t.entries, w.computeTablePowers([]entry{*point}, layout), layout)
+	return t
+}
+
+// buildTables is buildTable for several points, which share the lanes and the inversions.
+func (b *backend[E]) buildTables(points []entry, layout tableLayout) (tables []*table) {
+	w := b.acquireWorkspace()
+	defer w.release()
+	entryCount := layout.countBytes() / entryBytes
+	all := w.entries.allocate(len(points) * entryCount)
+	b.fillWindows(all, w.computeTablePowers(points, layout), layout)
+	for entries := range slices.Chunk(all, entryCount) {
+		tables = append(tables, &table{tableLayout: layout, entries: slices.Clone(entries)})
+	}
+	return tables
+}
+
+// fillWindows writes the entries of one or more tables. It doubles the filled part of every window in each step, using
+// (2j + 1 + 2*filled) * B = (2j + 1) * B + 2*filled * B.
+func (b *backend[E]) fillWindows(entries, powers []entry, layout tableLayout) {
+	const additionsPerInversion = 1024
+	windowCount := len(entries) / layout.countWindowEntries()
 	for i := range windowCount {
-		t.getWindow(i)[0] = powers[i*layout.windowBits]
+		entries[i*layout.countWindowEntries()] = powers[i*layout.windowBits]
 	}
 	w := b.acquireWorkspace()
 	defer w.release()
@@ -77,17 +113,16 @@ func (b *backend[E]) buildTable(point *entry, layout tableLayout) *table {
 			references := w.references.allocate(2 * laneCount)
 			for lane := range laneCount {
 				addition := first + min(lane, count-1)
-				references[lane] = makeReference(&t.entries[locateInput(addition)])
+				references[lane] = makeReference(&entries[locateInput(addition)])
 				references[laneCount+lane] = makeReference(&powers[addition>>step*layout.windowBits+step+1])
 			}
 			for lane, sum := range w.addDistinctPairs(references)[:count] {
-				t.entries[locateInput(first+lane)+filled] = sum
+				entries[locateInput(first+lane)+filled] = sum
 			}
 			w.reset()
 		}
 	}
 	runtime.KeepAlive(powers)
-	return t
 }
 
 // addDistinctPairs adds the second half of references to the first half.

@@ -100,6 +100,9 @@ type tableCache struct {
 	// lastTrimCount is verificationCount at the last trimTables, and trimEpochs counts the halvings that it has added.
 	lastTrimCount, trimEpochs int64
 	wasIdle                   bool // in the interval before the last trimTables
+	// minUtility was the lowest utility of a table in minUtilityEpoch. Uses only raise it, and a new table resets it to 0.
+	minUtility      float64
+	minUtilityEpoch int64
 }
 
 func newTableCache(budgetBytes int) *tableCache {
@@ -182,7 +185,7 @@ func (c *tableCache) reserveTier(p *cachedPoint) (tier int, ok bool) {
 func (c *tableCache) installTable(p *cachedPoint, t *table) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	p.building = false
+	p.building, c.minUtility = false, 0
 	if previous := p.wideTable.Swap(t); previous != nil {
 		c.retireTable(previous)
 	} else {
@@ -204,10 +207,12 @@ func (c *tableCache) retireTable(t *table) {
 	}
 }
 
+func (c *tableCache) getEpoch() int64 { return c.verificationCount.Load()/decayInterval + c.trimEpochs }
+
 // decayUseCount applies the halvings that are due and returns p's use count.
 func (c *tableCache) decayUseCount(p *cachedPoint) int64 {
 	useCount := p.useCount.Load()
-	if epoch := c.verificationCount.Load()/decayInterval + c.trimEpochs; epoch > p.decayEpoch {
+	if epoch := c.getEpoch(); epoch > p.decayEpoch {
 		decrease := useCount - useCount>>(epoch-p.decayEpoch)
 		p.decayEpoch = epoch
 		p.nextReview.Add(-decrease)
@@ -222,13 +227,18 @@ func (c *tableCache) evictBytes(byteCount int, maxUtility float64, exempt *cache
 	if byteCount <= 0 {
 		return true
 	}
+	if maxUtility <= c.minUtility && c.minUtilityEpoch == c.getEpoch() {
+		return false
+	}
+	c.minUtility, c.minUtilityEpoch = math.MaxFloat64, c.getEpoch()
 	type candidate struct {
 		owner   *cachedPoint
 		utility float64
 	}
 	var candidates []candidate
 	for _, owner := range c.owners {
-		if utility := computeUtility(owner.wideTable.Load().tier, c.decayUseCount(owner)); utility < maxUtility && owner != exempt {
+		utility := computeUtility(owner.wideTable.Load().tier, c.decayUseCount(owner))
+		if c.minUtility = min(c.minUtility, utility); utility < maxUtility && owner != exempt {
 			candidates = append(candidates, candidate{owner, utility})
 		}
 	}

@@ -93,9 +93,35 @@ func (w *workspace[E]) collectJobs(cache *tableCache, items []*VerifyItem) []ver
 		} else if i%useSampleInterval == sampleOffset {
 			cache.recordUses(point, useSampleInterval, w.backend)
 		}
+	}
+	w.buildFirstTables(items)
+	for _, item := range items {
 		w.addJob(item)
 	}
 	return w.sortJobs()
+}
+
+// buildFirstTables builds the base tables of the keys that have no table, if there are several.
+func (w *workspace[E]) buildFirstTables(items []*VerifyItem) {
+	const maxPointCount = 16
+	var owners []*cachedPoint
+	for _, item := range items {
+		if p := &item.Key.cached; p.wideTable.Load() == nil && p.baseTable.Load() == nil && !slices.Contains(owners, p) {
+			owners = append(owners, p)
+		}
+	}
+	for chunk := range slices.Chunk(owners, maxPointCount) {
+		if len(chunk) == 1 {
+			return // The one-lane backend of cachedPoint.getTable is faster.
+		}
+		var points [maxPointCount]entry
+		for i, owner := range chunk {
+			points[i] = owner.point
+		}
+		for i, built := range w.buildTables(points[:len(chunk)], tiers[compactTier].tableLayout) {
+			chunk[i].baseTable.Store(built)
+		}
+	}
 }
 
 func (w *workspace[E]) addJob(item *VerifyItem) {

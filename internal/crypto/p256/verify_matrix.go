@@ -4,6 +4,7 @@ import (
 	"crypto/ecdh"
 	"crypto/sha256"
 	"math/bits"
+	"slices"
 	"sync"
 )
 
@@ -24,7 +25,7 @@ var getPadding = sync.OnceValue(func() *padding {
 		panic("p256: invalid padding scalar: " + err.Error())
 	}
 	point := decodePoint(key.PublicKey().Bytes())
-	p := &padding{points: computePowers(newPortableBackend(), &point, maxTermCount, 1, 1)}
+	p := &padding{points: slices.Clone(newPortableBackend().acquireWorkspace().computePowers([]entry{point}, maxTermCount, 1, 1))}
 	var power words
 	decodeWords(&power, seed[:])
 	for d := 1; d < maxTermCount; d++ {

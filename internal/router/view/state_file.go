@@ -90,7 +90,8 @@ func (s savedState) encodeChange(previous savedState) []byte {
 			added = append(added, supplied.table.FindItems(id)...)
 		}
 		if len(added) > 0 || supplied.cursor != known.cursor {
-			change.Caches[address] = cacheChange{revocation.AppendRecords(make([]byte, 0, len(added)*revocation.RecordBytes), added), supplied.cursor}
+			encoded := revocation.AppendRecords(make([]byte, 0, len(added)*revocation.RecordBytes), added)
+			change.Caches[address] = cacheChange{encoded, supplied.cursor}
 		}
 	}
 	for address := range previous.records {
