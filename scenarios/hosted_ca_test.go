@@ -179,7 +179,17 @@ func TestMemberMovesToItsOwnCAAndBackWithoutLosingARoute(t *testing.T) {
 	require.Equal(t, roas, laterROAs)
 	var report audit.Report
 	labtest.RunJSON(t, &report, "lab", "audit", l.Directory)
-	require.Len(t, report.Rollovers, 3)
+	// The last takeover retires its predecessor's standby key: within the next rollover if that is already queued, and otherwise in its own.
+	isSwitch := func(rollover api.Rollover) bool { return !rollover.NewSKI.IsZero() }
+	cleanups := slices.DeleteFunc(slices.Clone(report.Rollovers), isSwitch)
+	require.Len(t, report.Rollovers, 3+len(cleanups))
+	require.LessOrEqual(t, len(cleanups), 1)
+	for _, cleanup := range cleanups {
+		require.Equal(t, []string{"r4", "recovery", api.PhaseDone}, []string{cleanup.Router, cleanup.Actor, cleanup.Phase})
+		require.False(t, cleanup.Emergency || slices.ContainsFunc(report.Rollovers, func(rollover api.Rollover) bool {
+			return isSwitch(rollover) && (rollover.OldSKI == cleanup.OldSKI || rollover.NewSKI == cleanup.OldSKI)
+		}), "the cleanup %+v is an emergency, or retires a key that has signed", cleanup)
+	}
 }
 
 func TestHostedMemberReachesTheStandbyAndLeavesWithItsRevocation(t *testing.T) {

@@ -62,6 +62,8 @@ type service struct {
 	// node is nil if the CA does not run. failure is then the cause, unless the process is the standby.
 	node    *ca.Node
 	failure error
+	// leaseContext ends with node.Lease, which outlives ctx when the CA changes between active and standby.
+	leaseContext context.Context
 }
 
 func (s service) isCurrent() bool { return s.ctx != nil && s.ctx.Err() == nil }
@@ -134,8 +136,9 @@ func (t *tenant) runTerm(ctx context.Context, current *term) error {
 	if ctx.Err() != nil {
 		return nil
 	}
+	leaseContext := ctx
 	err := t.host.RunMember(ctx, t.host.role, credentials, func(ctx context.Context, node *ca.Node) {
-		t.setService(service{ctx: ctx, handler: node.Daemon.Mux, node: node})
+		t.setService(service{ctx: ctx, handler: node.Daemon.Mux, node: node, leaseContext: leaseContext})
 		for deadline := time.Now().Add(maxStartTime); !node.Daemon.IsReady() && time.Now().Before(deadline); {
 			if !clock.Sleep(ctx, startPollInterval) {
 				return
@@ -275,9 +278,10 @@ func (t *tenant) describe() api.HostedMember {
 		member.State = api.HostedRevoked
 	case current.failure != nil:
 		member.State, member.Error = api.HostedFailed, current.failure.Error()
-	case current.isCurrent() && current.node != nil:
+	case current.node != nil && current.leaseContext.Err() == nil:
 		status := current.node.Lease.GetStatus()
-		member.State, member.Ready, member.Error = status.State, current.node.Daemon.IsReady(), describeLeaseError(status)
+		member.State, member.Error = status.State, describeLeaseError(status)
+		member.Ready = current.isCurrent() && current.node.Daemon.IsReady()
 		for _, alarm := range current.node.Daemon.Alarms.List() {
 			member.Alarms = append(member.Alarms, alarm.Code)
 		}
