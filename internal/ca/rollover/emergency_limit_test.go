@@ -1,6 +1,7 @@
 package rollover
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -181,4 +182,20 @@ func TestRepeatedEmergenciesDoNotPostponeTheRevocationOfAnUnreachableSigner(t *t
 		h.startRequest(api.RolloverRequest{Emergency: true})
 	}
 	h.checkPublished(oldSKI, false)
+}
+
+func TestFrequentRestartsWithoutALeaseDoNotPreventARevocation(t *testing.T) {
+	const restartInterval = maxRecoveryDuration / 2
+	h := newHarness(t)
+	h.heldSKI, h.isCutOff = h.router.SigningSKI, true
+	h.startRequest(api.RolloverRequest{Emergency: true})
+	h.now = h.now.Add(h.Policy.Cycle.EmergencyDrainTimeout())
+	for _, expectedCount := range []int{0, 1, 1} { // The first of these starts may still get the lease.
+		var state State
+		require.NoError(t, json.Unmarshal(h.copyDisk(), &state))
+		h.Machine = NewMachine("r1", state, h.Policy, h.generateID)
+		h.Advance(h.now)
+		h.now = h.now.Add(restartInterval)
+		require.Len(t, h.ListOverdueRevocations(NewLedger(&ledger.State{}, testASN), h.now), expectedCount)
+	}
 }

@@ -60,8 +60,8 @@ type Machine struct {
 	contact     routerContact
 	// republicationEndsAt is set if the state is from a record that precedes a recovery of the repository.
 	republicationEndsAt time.Time
-	// startedAt is the time of the first Advance.
-	startedAt time.Time
+	// startedAt is the time of the first Advance, and previousStartAt the UnrecoveredStartAt of the loaded state.
+	startedAt, previousStartAt time.Time
 	// hasIssueFailed means that the last attempt to create a standby failed.
 	hasIssueFailed    bool
 	stopAttemptedSKIs []model.SKI
@@ -86,7 +86,7 @@ func NewMachine(routerName string, state State, policy Policy, generateID func()
 	for _, r := range state.Rollovers {
 		r.loaded = true
 	}
-	return &Machine{State: state, Policy: policy, routerName: routerName, generateID: generateID}
+	return &Machine{State: state, Policy: policy, routerName: routerName, generateID: generateID, previousStartAt: state.UnrecoveredStartAt}
 }
 
 // RequestRollover queues a rollover for the next Advance and returns its ID.
@@ -247,6 +247,8 @@ func (m *Machine) Advance(now time.Time) {
 	}
 	if m.recovered {
 		m.recordStageTimeout(now)
+	} else {
+		m.UnrecoveredStartAt = m.startedAt
 	}
 	// The router's answer decides which keys are exposed, unless all are revoked in any case.
 	if !m.recovered || !m.contact.attempted && m.mayHoldKey() && !m.hasQueuedQuarantine() {

@@ -14,6 +14,7 @@ import (
 // neither. An emergency that has waited for as long as its drain may take therefore revokes its keys without a switch.
 
 // maxRecoveryDuration is the time that a start gets for Recover, which lets an overdue emergency switch the router first.
+// Only the first start after the emergency's deadline gets it.
 const maxRecoveryDuration = 5 * time.Second
 
 // computeRecoveryDeadline returns until when the expedited emergency r waits for Recover.
@@ -22,7 +23,11 @@ func (m *Machine) computeRecoveryDeadline(r *Rollover) time.Time {
 		return r.RequestedAt
 	}
 	timeout := m.Policy.Cycle.EmergencyDrainTimeout()
-	return clock.SelectLater(r.RequestedAt.Add(timeout), m.startedAt.Add(min(timeout, maxRecoveryDuration)))
+	deadline := r.RequestedAt.Add(timeout)
+	if !m.previousStartAt.Before(deadline) {
+		return deadline
+	}
+	return clock.SelectLater(deadline, m.startedAt.Add(min(timeout, maxRecoveryDuration)))
 }
 
 // ListOverdueRevocations returns the revocations for which the driver must obtain a record. The state may be outdated, so

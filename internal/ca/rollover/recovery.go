@@ -56,6 +56,7 @@ func (m *Machine) Recover(readBack ReadBack, now time.Time) {
 		m.recoverWithoutRecord(len(readBack.RevokedSerials) > 0, readBack.HasMemberRecord, now)
 	}
 	m.clampTimes(now)
+	m.UnrecoveredStartAt = time.Time{}
 	m.recovered, m.recoveredAt = true, cmp.Or(m.recoveredAt, now)
 }
 

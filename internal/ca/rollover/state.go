@@ -39,6 +39,8 @@ type State struct {
 	LastActivatedSKI model.SKI    `json:"last_activated_ski,omitzero"`
 	IsNew            bool         `json:"is_new,omitempty"`
 	Replacements     Replacements `json:"replacements,omitzero"`
+	// UnrecoveredStartAt is the start of the latest process, unless that has called Recover.
+	UnrecoveredStartAt time.Time `json:"unrecovered_start_at,omitzero"`
 	// RequestHashes is the store of RememberRequest.
 	RequestHashes []uint64 `json:"request_hashes,omitempty"`
 	// Enrolment belongs to the driver. It is zero for a removed router.
