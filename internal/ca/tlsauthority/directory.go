@@ -43,6 +43,23 @@ func Update(ctx context.Context, directory string, update func(*identity.Authori
 	})
 }
 
+// ErrDiskTimeout means that an update has not ended in time. It keeps the lock, and may still take effect.
+var ErrDiskTimeout = errors.New("the authority directory was not written in time")
+
+// UpdateWithTimeout is Update that returns ErrDiskTimeout after timeout, as on a hung disk. update may then still be running.
+func UpdateWithTimeout(ctx context.Context, directory string, timeout time.Duration, update func(*identity.Authority) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- Update(ctx, directory, update) }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(timeout):
+		return fmt.Errorf("%w: %s, timeout %s", ErrDiskTimeout, directory, timeout)
+	}
+}
+
 // updateFile is Update for a change that leaves the trust file alone, which an operator may just have replaced.
 func updateFile(ctx context.Context, directory string, update func(*identity.Authority) error) error {
 	return updateLocked(ctx, directory, func(authority *identity.Authority) error {

@@ -9,6 +9,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 )
@@ -23,15 +24,18 @@ func (s *Service) HandleRevocation(request *http.Request, revocation api.TLSRevo
 	if holder.Role == identity.RoleCA {
 		return result, httpapi.Errorf(http.StatusForbidden, "the credentials of a CA are revoked only in its authority directory")
 	}
-	err = s.applyRevocation(request.Context(), func(authority *identity.Authority) error {
-		result.IsRecorded = s.hasRecord(authority, holder)
-		if err := authority.CheckIssuanceQuota(holder); err != nil && !result.IsRecorded {
-			return httpapi.Errorf(http.StatusBadRequest, "%s has no certificate, and %w", holder, err)
-		}
+	known, err := s.loadKnownAuthority()
+	if err != nil {
+		return result, err
+	}
+	result.IsRecorded = s.hasRecord(known, holder)
+	if err := known.CheckIssuanceQuota(holder); err != nil && !result.IsRecorded {
+		return result, httpapi.Errorf(http.StatusBadRequest, "%s has no certificate, and %w", holder, err)
+	}
+	return result, s.applyRevocation(request.Context(), func(authority *identity.Authority) error {
 		inventory, _ := s.Log.GetInventory()
 		return revokeHolder(authority, holder, inventory)
 	})
-	return result, err
 }
 
 // revokeHolder also covers the certificates in inventory that a host with a later clock has issued.
@@ -72,23 +76,37 @@ func (s *Service) RefreshRevocations(ctx context.Context) error {
 }
 
 // applyRevocation calls revoke within Update, and returns once the repository has the result.
+// If the directory cannot be written, it calls revoke on a copy: the repository returns the revocation to every host.
 func (s *Service) applyRevocation(ctx context.Context, revoke func(*identity.Authority) error) error {
-	var revoking *identity.Authority
-	err := Update(ctx, s.Directory, func(authority *identity.Authority) error {
-		revoking = authority
+	var stored *identity.Authority
+	storeErr := UpdateWithTimeout(ctx, s.Directory, durable.WriteTimeout, func(authority *identity.Authority) error {
+		stored = authority
 		if err := authority.ImportRevocations(s.Daemon.Credentials.GetTrustUpdate()); err != nil {
 			return err
 		}
 		return revoke(authority)
 	})
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
-	if err := s.publishRevocations(ctx, revoking); err != nil {
+	if storeErr != nil {
+		s.Daemon.Logger.Warn("the TLS revocation is not recorded in the authority directory", "error", storeErr)
+		return s.publishUnstoredRevocation(ctx, revoke)
+	}
+	if err := s.publishRevocations(ctx, stored); err != nil {
 		notify.Send(s.RevocationPending)
 		return httpapi.Errorf(http.StatusServiceUnavailable, "the revocation is recorded but not confirmed; repeat it: %w", err)
+	}
+	return nil
+}
+
+func (s *Service) publishUnstoredRevocation(ctx context.Context, revoke func(*identity.Authority) error) error {
+	authority, err := s.loadKnownAuthority()
+	if err != nil {
+		return err
+	} else if err := revoke(authority); err != nil {
+		return err
+	} else if err := s.publishRevocations(ctx, authority); err != nil {
+		return httpapi.Errorf(http.StatusServiceUnavailable, "the revocation is neither recorded nor confirmed; repeat it: %w", err)
 	}
 	return nil
 }

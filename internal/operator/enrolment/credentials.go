@@ -2,6 +2,8 @@ package enrolment
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -12,7 +14,11 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-const confirmationPollInterval = 50 * time.Millisecond
+const (
+	confirmationPollInterval = 50 * time.Millisecond
+	// revocationTimeout exceeds the wait for the directory's lock.
+	revocationTimeout = 35 * time.Second
+)
 
 // IssueCredentials writes a new TLS key and certificate to outputDirectory. It replaces earlier credentials of the
 // same identity and refuses to replace others. Without request.Hosts, it keeps those of the identity's previous certificate.
@@ -44,14 +50,18 @@ func IssueCredentials(directory, outputDirectory string, request identity.LeafRe
 // RevokeCredentials revokes every TLS certificate that any host has issued so far for one identity.
 // It reports whether directory has a record of one.
 func RevokeCredentials(ctx context.Context, directory string, role identity.Role, name string) (isRecorded bool, err error) {
-	err = tlsauthority.Update(ctx, directory, func(authority *identity.Authority) error {
-		_, isRecorded = authority.FindLeafRecord(identity.Identity{ASN: authority.ASN(), Role: role, Name: name})
+	var hasRecord bool
+	err = tlsauthority.UpdateWithTimeout(ctx, directory, revocationTimeout, func(authority *identity.Authority) error {
+		_, hasRecord = authority.FindLeafRecord(identity.Identity{ASN: authority.ASN(), Role: role, Name: name})
 		if err := authority.RevokeLeaves(role, name); err != nil {
 			return config.NewFileError(directory, err)
 		}
 		return nil
 	})
-	return isRecorded, err
+	if errors.Is(err, tlsauthority.ErrDiskTimeout) {
+		return false, fmt.Errorf("%w; repeat the command on another host or, for a member, without DIR", err)
+	}
+	return hasRecord, err
 }
 
 // WaitForPublication returns once the CA that runs on directory has read its TLS revocations back from the repository.
