@@ -26,6 +26,8 @@ func ApplyCommits[State any](fold Fold[State], state State, sequence []*Commit) 
 type ReplayPlanner[State any] interface {
 	// PlanReplay replaces Versions.SelectLater for the events of a lost commit.
 	PlanReplay(state State, versions Versions, lost []Event) []Event
+	// ListSupersededSubjects returns the subjects whose value in the state of a lost checkpoint such a decision in versions has replaced.
+	ListSupersededSubjects(versions Versions, lost State, lostVersions Versions) []string
 }
 
 // PlanReplay returns the events that repeat lost in state, as far as no decision in versions has superseded them.
@@ -43,7 +45,20 @@ func MergeCheckpoint[State any](fold Fold[State], state State, versions Versions
 	if err = cmp.Or(stateErr, err); err != nil {
 		return state, versions, nil, err
 	}
+	isSuperseded := map[string]bool{}
+	if planner, canPlan := fold.(ReplayPlanner[State]); canPlan {
+		subjects := planner.ListSupersededSubjects(versions, lostState, lostVersions)
+		lostVersions = lostVersions.clone()
+		for _, subject := range subjects {
+			isSuperseded[subject] = true
+			delete(lostVersions.bySubject, subject)
+			delete(lostVersions.retained, subject)
+		}
+	}
 	merged, derived := fold.MergeState(state, lostState, func(subject string) int {
+		if isSuperseded[subject] {
+			return -1
+		}
 		return cmp.Compare(lostVersions.GetVersion(subject), versions.GetVersion(subject))
 	})
 	mergedVersions, events := versions.Merge(fold, lostVersions)

@@ -97,6 +97,12 @@ func NewVersions(bySubject map[string]Version) Versions {
 // GetVersion returns the version of the last decision about subject.
 func (v Versions) GetVersion(subject string) Version { return cmp.Or(v.bySubject[subject], v.floor) }
 
+// HasDecision reports whether subject has a version of its own, and not the floor.
+func (v Versions) HasDecision(subject string) bool { return v.bySubject[subject] != 0 }
+
+// GetActor returns the actor of the last decision about subject if a checkpoint retains that, and otherwise "".
+func (v Versions) GetActor(subject string) string { return v.retained[subject].Actor }
+
 // AssignVersions returns events with a version for each that has a subject: its own or else now, but after every version that it replaces.
 func (v Versions) AssignVersions(fold Subjects, events []Event, now Version) []Event {
 	events = slices.Clone(events)

@@ -10,4 +10,5 @@ Found by a model tester.
 
 **Test.** `TestLostReloadDoesNotOverrideALaterReplacement`.
 
-**Still open.** A reload that returns only inside a lost checkpoint is merged by subject, without the marker. `config_differs` then lists its items.
+**Inside a lost checkpoint** the same reload was merged by subject, without the marker. The merge now skips what files have added, and their change of the freeze,
+if that precedes a marker which the checkpoint lacks. `TestLostCheckpointDoesNotOverrideALaterReplacement` shows it; no script does.

@@ -1,6 +1,8 @@
 package memberlog
 
 import (
+	"slices"
+
 	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -21,6 +23,33 @@ func (f Fold) PlanReplay(state State, versions authority.Versions, lost []author
 		}
 	}
 	return events
+}
+
+// ListSupersededSubjects implements authority.ReplayPlanner. It lists what files have added to lost, and their change of the freeze,
+// if that precedes the last `ca apply-config` and lost has not seen that command.
+func (Fold) ListSupersededSubjects(versions authority.Versions, lost State, lostVersions authority.Versions) (subjects []string) {
+	appliedVersion := versions.GetVersion(authority.AllQueuedSubject)
+	if !versions.HasDecision(authority.AllQueuedSubject) ||
+		lostVersions.HasDecision(authority.AllQueuedSubject) && lostVersions.GetVersion(authority.AllQueuedSubject) >= appliedVersion {
+		return nil
+	}
+	for _, payload := range lost.ROAs.RemovePayloads(lost.RequestedROAs) {
+		subjects = append(subjects, payload.getSubject())
+	}
+	for _, router := range lost.Routers {
+		if !router.IsRequested {
+			subjects = append(subjects, routerSubjectPrefix+router.Name)
+		}
+	}
+	for _, item := range lost.ASPAs {
+		if !item.IsRequested {
+			subjects = append(subjects, formatASPASubject(item.Customer))
+		}
+	}
+	if lost.Freeze == FreezeConfigured || !lost.IsFrozen() && lostVersions.GetActor(freezeSubject) == ActorConfiguration {
+		subjects = append(subjects, freezeSubject)
+	}
+	return slices.DeleteFunc(subjects, func(subject string) bool { return lostVersions.GetVersion(subject) >= appliedVersion })
 }
 
 // selectWithdrawals returns the part of a file's event that neither adds an item nor changes the freeze.

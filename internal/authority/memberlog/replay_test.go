@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/aspa"
 )
@@ -53,4 +54,33 @@ func TestLostReloadDoesNotOverrideALaterReplacement(t *testing.T) {
 	require.Empty(t, DescribeDifferences(replayEvents(committed, stampEvents(40, reload...)), edited), "a later reload")
 	command := stampEvents(20, Author{Actor: "operator"}.RequestROAs(edited.ROAs, nil)...)
 	require.Equal(t, edited.ROAs, replayEvents(committed, command).ROAs, "an earlier command")
+}
+
+// mergeEvents returns the state after committed and the merge of a checkpoint that has lost.
+func mergeEvents(t *testing.T, committed, lost []authority.Event) State {
+	checkpoint := &authority.Commit{Checkpoint: testutil.Must(Fold{}.EncodeState(State{}.ApplyEvents(lost)))}
+	checkpoint.SetVersions(authority.Versions{}.ApplyEvents(Fold{}, lost))
+	state, _, events, err := authority.MergeCheckpoint(
+		Fold{}, State{}.ApplyEvents(committed), authority.Versions{}.ApplyEvents(Fold{}, committed), checkpoint)
+	require.NoError(t, err)
+	return state.ApplyEvents(events)
+}
+
+func TestLostCheckpointDoesNotOverrideALaterReplacement(t *testing.T) {
+	for _, file := range []Version{{Freeze: true}, {}} {
+		edited := Version{Routers: Routers{{Name: "r1"}}, ROAs: ROAs{testPayloads[1]}, Freeze: !file.Freeze}
+		edited.ASPAs = ASPAs{{Record: aspa.NewRecord(64500, []uint32{1})}}
+		common := stampEvents(10, configuration.SetFreeze(file.Freeze))
+		committed := slices.Concat(common, stampEvents(30, configuration.ConfirmItems(State{}, file)...))
+		mergeAt := func(seconds int64, lost []authority.Event) State {
+			return mergeEvents(t, committed, slices.Concat(common, stampEvents(seconds, lost...)))
+		}
+		reload := configuration.PlanReload(State{}.ApplyEvents(common), file, edited)
+		require.Empty(t, DescribeDifferences(mergeAt(20, reload), file))
+		require.Empty(t, DescribeDifferences(mergeAt(40, reload), edited), "a later reload")
+		operator := Author{Actor: "operator"}
+		merged := mergeAt(20, append(operator.RequestROAs(edited.ROAs, nil), operator.SetFreeze(edited.Freeze)))
+		require.Equal(t, edited.ROAs, merged.ROAs, "an earlier command")
+		require.Equal(t, edited.Freeze, merged.IsFrozen(), "an earlier command")
+	}
 }
