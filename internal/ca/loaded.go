@@ -1,10 +1,14 @@
 package ca
 
 import (
+	"errors"
+	"io/fs"
+	"os"
 	"time"
 
 	"pathseal.example/pathseal/internal/authority/logclient"
 	"pathseal.example/pathseal/internal/authority/memberlog"
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 )
 
@@ -28,6 +32,41 @@ type LoadedConfig struct {
 	Version memberlog.Version
 	// BlankROAFileError refuses a reload and `ca apply-config`. A CA that starts with it keeps its published ROAs.
 	BlankROAFileError error
+	// Sources describes the files before they were read.
+	Sources SourceFiles
+}
+
+// SourceFiles holds the result of os.Stat by path. It is nil for a file that does not exist.
+type SourceFiles map[string]fs.FileInfo
+
+func (s SourceFiles) addFile(path string) {
+	if path != "" {
+		s[path], _ = os.Stat(path) // The read reports an error.
+	}
+}
+
+// AreUnchanged reports whether no file has been written, replaced, created or deleted.
+func (s SourceFiles) AreUnchanged() bool {
+	for path, previous := range s {
+		info, err := os.Stat(path)
+		if previous == nil && errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil || !os.SameFile(info, previous) || !info.ModTime().Equal(previous.ModTime()) || info.Size() != previous.Size() {
+			return false
+		}
+	}
+	return true
+}
+
+// GetModificationTime returns the latest among the files.
+func (s SourceFiles) GetModificationTime() (latest time.Time) {
+	for _, info := range s {
+		if info != nil {
+			latest = clock.SelectLater(latest, info.ModTime())
+		}
+	}
+	return latest
 }
 
 // RouterRemoval decommissions a router, also at a start. The absence of a [[router]] table does not,

@@ -10,6 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 )
 
@@ -72,4 +73,21 @@ func TestReloadRefusesARemovalWhoseTimeKeepsADeletedRouter(t *testing.T) {
 	f.memberSettings.RemovedRouters[0].Time = time.Now()
 	require.NoError(t, f.reloadMember())
 	require.Empty(t, f.listDifferences())
+}
+
+func TestTakeoverDoesNotTakeAnUnloadedEditForAnUnchangedFile(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	standby, settings := f.startStandby()
+	settings.ROAs = []ca.ROAConfig{{Prefix: specificPrefix}}
+	require.NoError(t, config.Write(standby.configPath, settings))
+	require.NoError(t, f.operator.Post(t.Context(), standby.formatURL(api.PathLease), nil, nil))
+	for _, f.memberSettings.ROAs = range [][]ca.ROAConfig{settings.ROAs, nil} {
+		f.waitUntil("the reload has succeeded", func() bool { return f.reloadMember() == nil })
+	}
+	var changes api.ConfigChanges
+	listChanges := func() bool { return f.operator.Post(t.Context(), standby.formatURL(api.PathConfigApply), nil, &changes) == nil }
+	f.waitUntil("the successor has applied its loaded file", listChanges)
+	f.restartAndDrainOutbox(standby)
+	f.waitUntil("the successor has applied its edited file", listChanges)
+	require.Len(t, changes.Changes, 1, "the start has added the withdrawn ROA")
 }

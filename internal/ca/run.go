@@ -111,7 +111,7 @@ func (r Roles) Run(ctx context.Context, configPath string) error {
 }
 
 func (i *instance) run(ctx context.Context) error {
-	files, err := loadFiles(i.loadConfig)
+	files, err := loadFiles(i.ConfigPath, i.loadConfig)
 	if err != nil {
 		return err
 	}
@@ -210,7 +210,7 @@ func (n *Node) GetLoadedConfig() *LoadedConfig { return n.files.Load().LoadedCon
 
 // CheckConfig checks a configuration file and the key, certificate and ROA files that it names.
 func CheckConfig(configPath string) error {
-	files, err := loadFiles(func() (*Config, error) { return LoadConfig(configPath) })
+	files, err := loadFiles(configPath, func() (*Config, error) { return LoadConfig(configPath) })
 	if err != nil {
 		return err
 	}
@@ -231,7 +231,9 @@ func (c *Config) CheckIdentity(holder identity.Identity) error {
 }
 
 // loadFiles accepts ROAs that cannot be published: they must not keep a CA from starting and revoking.
-func loadFiles(loadConfig func() (*Config, error)) (*loadedFiles, error) {
+func loadFiles(configPath string, loadConfig func() (*Config, error)) (*loadedFiles, error) {
+	sources := SourceFiles{}
+	sources.addFile(configPath)
 	settings, err := loadConfig()
 	if err != nil {
 		return nil, err
@@ -241,13 +243,15 @@ func loadFiles(loadConfig func() (*Config, error)) (*loadedFiles, error) {
 		return nil, err
 	}
 	files := &loadedFiles{LoadedConfig: newLoadedConfig(settings), issuer: issuer}
+	sources.addFile(settings.ROAFile.String())
+	files.Sources = sources
 	return files, files.loadPayloads()
 }
 
 // SetReloadHook makes a reload call apply once every file has been read and checked.
 func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
 	n.Daemon.SetReloadHook(func() error {
-		files, err := loadFiles(n.loadConfig)
+		files, err := loadFiles(n.ConfigPath, n.loadConfig)
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,6 @@ A model tester added and deleted a ROA and a freeze with reloads of v0.4.0, adde
 
 **Cause.** v0.4.0 records no time at which the file was unchanged. The start used that of `applied.json`, which precedes the commit of the last reload.
 
-**Fix.** That one start dates additions with the files' modification time. **Cost.** It can repeat an addition that was withdrawn elsewhere, if the file was written later.
+**Fix.** That one start dates additions with the files' modification time. That repeated withdrawn additions, and [was narrowed](upgrade-start-repeats-withdrawn-addition.md).
 
 **Test.** [The script](../../knownissues/scripts/upgrade-start-skips-additions), which failed in one of two runs without the fix.

@@ -174,6 +174,16 @@ func (l *Log[State]) ListQueued() (events []authority.Event, err error) {
 	return listEvents(files, l.copy.getSnapshot().clock), err
 }
 
+// FindOutboxCommitTime returns the time of the first commit from any host's outbox after since, or zero if the copy has none.
+func (l *Log[State]) FindOutboxCommitTime(since time.Time) time.Time {
+	for _, link := range l.copy.getSnapshot().chain.Links {
+		if commit, _, err := authority.DecodeCommit(link.Content); err == nil && commit.ReplayBase == commit.Revision && commit.Time.After(since) {
+			return commit.Time
+		}
+	}
+	return time.Time{}
+}
+
 // listEvents gives each event the version of its file's time, unless it needs a later one.
 func listEvents(files []*outboxFile, repository repositoryClock) (events []authority.Event) {
 	localTime := time.Now()

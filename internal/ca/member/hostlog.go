@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"slices"
 	"sync"
@@ -62,8 +61,8 @@ type hostLog struct {
 	mutex       sync.Mutex
 	applied     ca.AppliedVersion
 	appliedFile *ca.StateFile[ca.AppliedVersion]
-	// sourceFiles describes, by path, the files from which the applied version was read.
-	sourceFiles map[string]fs.FileInfo
+	// sources describes the files from which the applied version was read.
+	sources ca.SourceFiles
 
 	unseeded unseededState
 }
@@ -109,9 +108,6 @@ func openHostLog(n *ca.Node) (h *hostLog, err error) {
 
 // listTasks returns the tasks that every host runs.
 func (h *hostLog) listTasks() []func(context.Context) error {
-	if h.node.IsHosted() { // Its member has no file to correct.
-		return []func(context.Context) error{h.Run, h.runSubmissions}
-	}
 	return []func(context.Context) error{h.Run, h.runSubmissions, h.runComparisons}
 }
 
@@ -136,7 +132,6 @@ func (h *hostLog) enqueueEvents(events ...authority.Event) error {
 
 // applyReload submits the difference from the applied version to that of loaded.
 func (h *hostLog) applyReload(ctx context.Context, loaded *ca.LoadedConfig) error {
-	sourceFiles := h.statSourceFiles(loaded)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	state, file := h.predictState(), loaded.Version
@@ -148,10 +143,9 @@ func (h *hostLog) applyReload(ctx context.Context, loaded *ca.LoadedConfig) erro
 	if err := h.checkASPAEvents(ctx, state, events); err != nil {
 		return err
 	}
-	if err := h.submitEvents(events, file); err != nil {
+	if err := h.submitEvents(events, file, loaded.Sources); err != nil {
 		return err
 	}
-	h.sourceFiles = sourceFiles
 	h.file.Store(&file)
 	h.node.Daemon.Alarms.Clear(alarmROAFileBlank)
 	h.waitForOutbox(ctx, reloadCommitTimeout)
@@ -195,7 +189,7 @@ func (h *hostLog) handleReplacement(request *http.Request) (api.ConfigChanges, e
 	changes := api.ConfigChanges{Changes: append([]string{}, memberlog.DescribeDifferences(state, file)...)}
 	h.node.Daemon.Logger.Info("configuration applied", "actor", httpapi.GetCaller(request).String(), "change_count", len(changes.Changes))
 	events = append(events, h.author.ConfirmItems(state.ApplyEvents(events), file)...)
-	if err := h.submitEvents(events, file); err != nil {
+	if err := h.submitEvents(events, file, h.sources); err != nil {
 		return api.ConfigChanges{}, httpapi.Errorf(http.StatusInsufficientStorage, "%w", err)
 	}
 	if !h.waitForOutbox(request.Context(), ca.RecordTimeout) {
@@ -228,7 +222,7 @@ func (h *hostLog) runSubmissions(ctx context.Context) error {
 	}
 }
 
-// runComparisons keeps the alarm for a configuration that differs from the state current.
+// runComparisons keeps the applied version, and the alarm for a configuration that differs from the state, current.
 func (h *hostLog) runComparisons(ctx context.Context) error {
 	var compared memberlog.State
 	var comparedFile *memberlog.Version
@@ -239,7 +233,7 @@ func (h *hostLog) runComparisons(ctx context.Context) error {
 		_, isKnown := h.getState()
 		state, file, movedNames := h.predictState(), h.file.Load(), h.movedNames.Load()
 		isCompared := file == comparedFile && movedNames == comparedNames && hasSameItems(state, compared)
-		if isKnown && !isCompared {
+		if isKnown && !isCompared && !h.node.IsHosted() { // A hosted member has no file to correct.
 			compared, comparedFile, comparedNames = state, file, movedNames
 			expected := ignoreAddresses(state, *file, *movedNames)
 			if file == h.blankFile {

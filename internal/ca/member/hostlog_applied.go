@@ -2,10 +2,10 @@ package member
 
 import (
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/authority/logclient"
@@ -19,20 +19,14 @@ import (
 // applyStart queues what the file has gained. A modification time says only that some byte was written, so each addition counts
 // as decided at the earliest possible time, and a removal at that of its table.
 func (h *hostLog) applyStart(loaded *ca.LoadedConfig) error {
-	h.sourceFiles = h.statSourceFiles(loaded)
+	h.sources = loaded.Sources
 	lowerBound, addedAt := h.applied.UnchangedAt, h.applied.UnchangedAt
 	if lowerBound.Time.IsZero() { // v0.4.0 has written the applied version, at its last start or reload.
 		lowerBound = h.GetTimestamp()
 		if info, err := os.Stat(filepath.Join(h.node.Settings.DataDirectory.String(), ca.AppliedVersionFileName)); err == nil {
 			lowerBound.Time = info.ModTime()
 		}
-		// Its later checkpoints count as decisions on every item, so only the files' own time can date an addition.
-		addedAt = lowerBound
-		for _, info := range h.sourceFiles {
-			if info != nil {
-				addedAt.Time = clock.SelectLater(addedAt.Time, info.ModTime())
-			}
-		}
+		addedAt = logclient.Timestamp{Time: h.estimateUpgradeAdditionTime(lowerBound.Time), IsHostTime: lowerBound.IsHostTime}
 	}
 	events, next := h.author.PlanStart(h.predictState(), h.applied.Version, loaded.Version)
 	isRemoval := func(event authority.Event) bool { return event.Kind == ledger.KindDecommissioned }
@@ -58,19 +52,30 @@ func (h *hostLog) applyStart(loaded *ca.LoadedConfig) error {
 	return nil
 }
 
-// submitEvents queues events, and then records file as applied. It requires the mutex.
-func (h *hostLog) submitEvents(events []authority.Event, file memberlog.Version) error {
+// estimateUpgradeAdditionTime dates an addition to a file that v0.4.0 applied at appliedAt. Unless the files are older, the result
+// follows the commit of that reload, and each checkpoint of v0.4.0, which counts as a decision on every item. It follows no other decision.
+func (h *hostLog) estimateUpgradeAdditionTime(appliedAt time.Time) time.Time {
+	latest := clock.SelectLater(h.FindOutboxCommitTime(appliedAt), time.UnixMicro(int64(h.GetVersion(""))))
+	return clock.SelectLater(appliedAt, clock.SelectEarlier(latest, h.sources.GetModificationTime()))
+}
+
+// submitEvents queues events, and then records file, which was read from sources, as applied. It requires the mutex.
+func (h *hostLog) submitEvents(events []authority.Event, file memberlog.Version, sources ca.SourceFiles) error {
 	if len(events) > 0 {
 		if err := h.enqueueEvents(events...); err != nil {
 			return fmt.Errorf("queue the changes of the configuration: %w", err)
 		}
 	}
+	h.sources = sources
 	h.saveAppliedVersion(file, memberlog.Version{})
 	return nil
 }
 
 func (h *hostLog) saveAppliedVersion(version, unconfirmed memberlog.Version) {
-	h.applied.Version, h.applied.Unconfirmed, h.applied.UnchangedAt = version, unconfirmed, h.GetTimestamp()
+	h.applied.Version, h.applied.Unconfirmed = version, unconfirmed
+	if now := h.GetTimestamp(); h.sources.AreUnchanged() || h.applied.UnchangedAt.Time.IsZero() {
+		h.applied.UnchangedAt = now
+	}
 	_ = h.appliedFile.SaveState(h.applied) // It raises an alarm, and the next start submits only additions again.
 	notify.Send(h.changed)
 }
@@ -88,34 +93,11 @@ func (h *hostLog) updateAppliedVersion(previous *appliedObservation) {
 	defer h.mutex.Unlock()
 	state, isKnown := h.getState()
 	current := appliedObservation{state, h.GetVersion(authority.AllQueuedSubject)}
-	if !isKnown || !h.GetView().IsRead && !h.isImported() ||
-		hasSameItems(state, previous.state) && current.replacementVersion == previous.replacementVersion {
+	if !isKnown || !h.GetView().IsRead && !h.isImported() {
 		return
 	}
-	*previous = current
-	h.applied.Unconfirmed = h.applied.Unconfirmed.RemoveItemsInForce(state)
-	if now := h.GetTimestamp(); h.areSourceFilesUnchanged() {
-		h.applied.UnchangedAt = now
+	if !hasSameItems(state, previous.state) || current.replacementVersion != previous.replacementVersion {
+		*previous = current
+		h.saveAppliedVersion(h.applied.Version, h.applied.Unconfirmed.RemoveItemsInForce(state))
 	}
-	_ = h.appliedFile.SaveState(h.applied) // It raises an alarm.
-}
-
-func (h *hostLog) statSourceFiles(loaded *ca.LoadedConfig) map[string]fs.FileInfo {
-	files := map[string]fs.FileInfo{}
-	for _, path := range []string{h.node.ConfigPath, loaded.ROAFile.String()} {
-		if path != "" {
-			files[path], _ = os.Stat(path) // A nil value counts as changed.
-		}
-	}
-	return files
-}
-
-func (h *hostLog) areSourceFilesUnchanged() bool {
-	for path, previous := range h.sourceFiles {
-		info, err := os.Stat(path)
-		if err != nil || !os.SameFile(info, previous) || !info.ModTime().Equal(previous.ModTime()) || info.Size() != previous.Size() {
-			return false
-		}
-	}
-	return len(h.sourceFiles) > 0
 }
