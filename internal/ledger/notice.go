@@ -196,7 +196,11 @@ func (e *editor) markCompromised(member uint32, name string, entry *Entry) {
 		router := e.editRouter(member, name)
 		router.compromise = newDecision(entry)
 		router.latestCompromiseAt = clock.SelectLater(router.latestCompromiseAt, router.compromise.At)
-		if !e.keepsRetiredKeys(router, entry) {
+		if key, _ := e.GetKey(member, entry.SKI); entry.Kind != KindQuarantined && entry.Kind != KindEmergencyRequested &&
+			e.precedesRetiredKey(router, &key) {
+			router.partialEndPosition = entry.Position
+			router.partialEndActivatedAt = clock.SelectLater(router.partialEndActivatedAt, key.ActivatedAt)
+		} else if !e.keepsRetiredKeys(router, entry) {
 			router.retirementEnd, router.latestRetirementEndAt = router.compromise, router.latestCompromiseAt
 		}
 	}

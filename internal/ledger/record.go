@@ -117,6 +117,10 @@ type Router struct {
 	// retirementEnd and latestRetirementEndAt are the same without the entries for which keepsRetiredKeys holds.
 	retirementEnd         Decision
 	latestRetirementEndAt time.Time
+	// partialEndPosition is that of the latest revocation for which precedesRetiredKey holds. It ends the retirement only of the keys
+	// that were activated until partialEndActivatedAt.
+	partialEndPosition    uint64
+	partialEndActivatedAt time.Time
 }
 
 type activation struct {

@@ -165,8 +165,23 @@ func (s *State) describeRevokedKey(key *Key, exposed exposure) RevokedKey {
 // isRouterExposed reports whether an emergency on the router of key has followed its revocation. The entry that says
 // that a revocation was scheduled can arrive after the revocation and after an emergency.
 func (s *State) isRouterExposed(key *Key) bool {
-	compromise := s.GetRouter(key.Member, key.Router).retirementEnd
-	return compromise.Position > key.Revocation.Position || s.findStatedTime(compromise).After(s.findStatedTime(key.Revocation))
+	router := s.GetRouter(key.Member, key.Router)
+	return router.retirementEnd.Position > key.Revocation.Position ||
+		s.findStatedTime(router.retirementEnd).After(s.findStatedTime(key.Revocation)) ||
+		router.partialEndPosition > key.Revocation.Position && !key.ActivatedAt.After(router.partialEndActivatedAt)
+}
+
+// precedesRetiredKey reports whether router has activated a key after key, and a schedule has revoked that.
+// The theft of key says nothing about the later one, whose routes may still be in use.
+func (s *State) precedesRetiredKey(router *Router, key *Key) bool {
+	for _, activation := range slices.Backward(router.activations) {
+		if key.ActivatedAt.IsZero() || !activation.at.After(key.ActivatedAt) {
+			break
+		} else if later, _ := s.GetKey(router.Member, activation.ski); later.Cause == CauseScheduled {
+			return true
+		}
+	}
+	return false
 }
 
 // ListHolders returns the key ski of each member that has named it.

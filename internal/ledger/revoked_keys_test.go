@@ -120,3 +120,29 @@ func TestEmergencyVisitsTheRetiredKeysThatHaveNotExpired(t *testing.T) {
 		require.Equal(t, map[byte]Cause{2: CauseEmergency, 4: CauseEmergency}, causesByID, "after position %d", start)
 	}
 }
+
+func TestRevocationOfAKeyEndsOnlyItsOwnAndEarlierRetirements(t *testing.T) {
+	for _, kind := range []Kind{KindKeyRevoked, KindKeyRevokedByFederation} {
+		for revokedIndex := range byte(4) {
+			now := time.Now()
+			state := new(State).ApplyEntries(Entry{Kind: KindMemberCertified, Member: 1, ASN: 1, Time: now, EnrolmentSKI: model.SKI{9}})
+			addEntry := func(kind Kind, cause Cause, index byte) {
+				now = now.Add(time.Second)
+				state = state.ApplyEntries(Entry{Kind: kind, Cause: cause, Member: 1, ASN: 1, Router: "r1", SKI: model.SKI{1, index}, Time: now})
+			}
+			for index := range byte(4) {
+				addEntry(KindKeyPublished, "", index)
+				addEntry(KindKeyActivated, "", index)
+				if index > 0 {
+					addEntry(KindKeyRevoked, CauseScheduled, index-1)
+				}
+			}
+			addEntry(kind, CauseEmergency, revokedIndex)
+			keys := listRevokedKeys(state, 0)
+			require.GreaterOrEqual(t, len(keys), 3)
+			for _, key := range keys {
+				require.Equal(t, key.SKI[1] > revokedIndex, key.ViewCause == CauseScheduled, "key %d after %s of %d", key.SKI[1], kind, revokedIndex)
+			}
+		}
+	}
+}

@@ -1,7 +1,9 @@
-# Open bug: the revocation of an earlier key ends a retirement
+# `key revoke` of an earlier key ended a later key's retirement
 
-A model tester ran `key revoke` on a key that an earlier rollover had revoked. The 10 routes under the router's next, retired key went at once.
+A model tester revoked a router's first key again while routes still used its retired second one. All ten were withdrawn.
 
-**Cause.** `keepsRetiredKeys` in the ledger ends all of a router's retirements or none. It would have to end those up to the named key.
+**Cause.** The ledger had one end of all retirements for each router.
 
-**Test.** The script of this name.
+**Fix.** If a later key has been revoked on schedule, the revocation ends only the retirement of the keys up to its own.
+
+**Tests.** The script of this name, and `TestRevocationOfAKeyEndsOnlyItsOwnAndEarlierRetirements`. A replica of an earlier release still ends them all.
