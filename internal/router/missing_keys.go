@@ -44,9 +44,9 @@ func newMissingKeyExchange() *missingKeyExchange {
 // listNamedKeys returns the keys of the peer's network that it must not sign with, whatever other networks have revoked since.
 // Those include the keys that are about to expire, since a standard cache does not tell the peer of that.
 // The latest missing keys of all networks fill the list, and make a peer whose view has one of them ask its caches.
-func (s *validationSnapshot) listNamedKeys(peerASN uint32) keyIDTable {
+func (s *validationSnapshot) listNamedKeys(peerASN uint32, tunnelExpiring []model.KeyID) keyIDTable {
 	const capacity = fallback.MaxKeyCount - maxAnnouncedKeyCount
-	ids := s.view.ListExpiringKeys(peerASN, s.cycle, view.ReadClocks())
+	ids := append(s.view.ListExpiringKeys(peerASN, s.cycle, view.ReadClocks()), tunnelExpiring...)
 	ids = ids[:min(len(ids), capacity/2)]
 	var network rankedKeyLists
 	for _, id := range s.view.ListRemovedKeys(peerASN) {
@@ -128,7 +128,7 @@ func (l *link) exchangeMissingKeys() {
 	endOfFirstList := bgp.AppendExtension(nil, bgp.SubtypeMissingKeys, nil)
 	for l.exchangesMissingKeys() {
 		current := r.views.getAppliedSnapshot()
-		named := current.listNamedKeys(l.peer.config.ASN)
+		named := current.listNamedKeys(l.peer.config.ASN, r.viewClient.ListTunnelExpiringKeys(l.peer.config.ASN))
 		if messages := append(appendNamedKeyChanges(nil, sent, named), endOfFirstList...); len(messages) > 0 {
 			_ = l.session.Write(messages) // An error ends the session.
 		}

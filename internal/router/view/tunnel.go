@@ -15,6 +15,7 @@ import (
 //
 // The configuration does not name that cache, so its data never becomes the view: it can neither add nor remove a key or a ROA.
 // It takes the router's reports, sends it probes, and confirms a key that a standard cache has withdrawn and announced again.
+// It also tells the router which keys of its peers are about to expire, as at the deadline of an order.
 
 // Tunnel provides the connections that the router's CA opens. cachetunnel.Endpoint documents the methods.
 type Tunnel interface {
@@ -22,11 +23,12 @@ type Tunnel interface {
 	CloseConnection()
 }
 
-// tunnelSession is an rtr.Handler. Client.mutex protects probes.
+// tunnelSession is an rtr.Handler. Client.mutex protects probes and expiries.
 type tunnelSession struct {
 	owner     *Client
 	rtrClient *rtr.Client
 	probes    []api.Probe
+	expiries  tunnelExpiries
 	// The remaining fields belong to the goroutine of run.
 	accept             func() (net.Conn, error)
 	isSynchronized     bool
@@ -73,6 +75,7 @@ func (s *tunnelSession) HandleUpdate(update *rtr.Update) {
 	c.selector.shareMemory(update)
 	c.selector.setConfirmation(update, ReadClocks())
 	c.updateView()
+	s.expiries = s.expiries.applyUpdate(update, c.selector.view, c.selector.cycle, ReadClocks())
 	isCurrent := c.needsTunnel() && clock.Now()-update.ReadAt < c.selector.cycle.MaxExpectedViewAge()
 	c.mutex.Unlock()
 	s.appliedTrustUpdate = c.applyTrustUpdate(update, s.appliedTrustUpdate, s.rtrClient.GetServer().String())
@@ -99,6 +102,46 @@ func (s *tunnelSession) HandleError(err error, connected bool) {
 		s.owner.options.Tunnel.CloseConnection() // The cache has no data.
 	}
 	s.HandleProbes(nil)
+}
+
+// tunnelExpiries is what the tunnel has said about the expiry of keys. It is immutable.
+type tunnelExpiries struct {
+	latest *View
+	// ended lists the keys that have left latest while they were expiring, and that the standard cache still has.
+	ended []model.KeyID
+}
+
+func (e tunnelExpiries) applyUpdate(update *rtr.Update, current *View, cycle model.Cycle, now Instant) tunnelExpiries {
+	next := tunnelExpiries{&View{Keys: update.Keys, ReadAt: update.ReadAt}, slices.Clone(e.ended)}
+	if e.latest.ComputeFreshTime(cycle, now.Boot) > 0 {
+		for index := range e.latest.Keys {
+			if key := &e.latest.Keys[index]; isCertificateExpiring(key, cycle, now) {
+				next.ended = append(next.ended, key.KeyID)
+			}
+		}
+	}
+	next.ended = slices.DeleteFunc(next.ended, func(id model.KeyID) bool { return next.latest.hasKey(id) || !current.hasKey(id) })
+	return next
+}
+
+func (e tunnelExpiries) listKeys(asn uint32, cycle model.Cycle, now Instant) []model.KeyID {
+	ids := e.latest.ListExpiringKeys(asn, cycle, now)
+	for _, id := range e.ended {
+		if id.ASN == asn {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// ListTunnelExpiringKeys stands in for View.ListExpiringKeys at a router that has only standard caches, which state no expiry.
+func (c *Client) ListTunnelExpiringKeys(asn uint32) []model.KeyID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.needsTunnel() {
+		return nil
+	}
+	return c.tunnelSession.expiries.listKeys(asn, c.selector.cycle, ReadClocks())
 }
 
 // setConfirmation must be followed by updateView.

@@ -60,3 +60,24 @@ func TestConfirmationNeitherAddsNorRemovesAKeyNorRenewsTheView(t *testing.T) {
 	f.expectView(time.Minute, 2, 9)
 	assert.False(t, f.view.Attested)
 }
+
+func TestTunnelNamesAnExpiringKeyUntilTheStandardCacheLacksIt(t *testing.T) {
+	const cycle = model.Cycle(10 * time.Minute)
+	now, keys := Instant{Boot: time.Hour, Wall: time.Now()}, createKeys(1, 2, 3)
+	keys[0].ExpiresAt, keys[1].ExpiresAt = now.Wall.Add(cycle.ExpiryMargin()+time.Minute), time.Time{}
+	keys[2].ExpiresAt = now.Wall.Add(24 * time.Hour)
+	var expiries tunnelExpiries
+	listAfterUpdate := func(published, standard []Key) []model.KeyID {
+		expiries = expiries.applyUpdate(&rtr.Update{Data: rtr.Data{Keys: published, ReadAt: now.Boot}}, &View{Keys: standard}, cycle, now)
+		return expiries.listKeys(keys[0].ASN, cycle, now)
+	}
+	expected := []model.KeyID{keys[0].KeyID}
+	assert.Empty(t, listAfterUpdate(keys, keys))
+	now = Instant{now.Boot + 2*time.Minute, now.Wall.Add(2 * time.Minute)}
+	assert.Equal(t, expected, expiries.listKeys(keys[0].ASN, cycle, now))
+	for range 2 {
+		assert.Equal(t, expected, listAfterUpdate(keys[1:2], keys), "the repository has revoked it")
+	}
+	assert.Empty(t, expiries.listKeys(keys[0].ASN+1, cycle, now))
+	assert.Empty(t, listAfterUpdate(keys[1:2], keys[1:]))
+}
