@@ -35,3 +35,6 @@ which nobody has asked for at that time.
 **A failed attempt.** A successor treated every draining key as possibly stolen. The script then passed, with a revocation after 18 s.
 But the same run without the emergency request lost 20 of 20 routes in a scheduled rollover. That needs only a takeover, while this bug needs
 an isolated and lost CA, and its command reports the failure. So the drain stays held.
+
+**The script failed once under load,** when the successor's first answer was `active`. By the code, that is its answer for a record from before the switch, until the router has answered.
+The script had given the record one second. It now also waits until the ledger has the switch; its checks are unchanged.
