@@ -49,6 +49,18 @@ five, and by 66 kB in one, for an unknown reason. So a scenario that comes that 
 After one more untraced failure, only every 16th check collects at that threshold, which should make that 16 times rarer. Keeping the pools through collections did not help:
 with the threshold varied on purpose, two of three pairs of logs still differed.
 
+## Collections no longer change the schedule
+
+The test was a second simulator that collects after 7 MB, against the usual one, on seeds 2 to 7. A trace of every draw found the last cause.
+
+| Change, on top of the previous ones | Equal logs |
+|---|---|
+| A map's seed and its iteration's offset are a hash of the seed and the virtual time, so the refill of a pool or weak cache draws nothing | 0 of 6 |
+| A context cancels its children in order of creation, and an HTTP server closes its connections by address. Both iterated over maps with pointer keys, whose order follows the heap. | 1 of 4 |
+| A timer draws its rank when it is set. It drew one whenever it entered the heap, which depends on when stopped timers are removed. | @DET@ |
+
+Code that iterates over a map with more than eight pointer keys, and acts in that order, can still make two runs differ.
+
 ## Speed
 
 An idle federation of 24 nodes costs about 0.5 s of CPU per virtual minute, spread over Raft's heartbeats, lease renewals and polls. That is per second, not

@@ -17,6 +17,12 @@ var runtimeAddition string
 //go:embed rsa.go.txt
 var rsaAddition string
 
+//go:embed context.go.txt
+var contextAddition string
+
+//go:embed http.go.txt
+var httpAddition string
+
 // insertion puts text after anchor, which must occur once in the file at path below GOROOT/src.
 type insertion struct{ path, anchor, text string }
 
@@ -47,9 +53,25 @@ var insertions = []insertion{
 	{"runtime/malloc.go", "func mallocgc(size uintptr, typ *_type, needzero bool) unsafe.Pointer {\n", "countAllocation(size)\n"},
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {\n", "if bubble := getg().bubble; bubble != nil { return bubble.now }\n"},
 	{"runtime/rand.go", "\tglobalRand.state.Init(*seed)\n", "globalRand.state.Init([32]byte{})\n"},
-	{"runtime/rand.go", "func rand() uint64 {\n", "if getg().bubble != nil { return drawSeeded() }\n"},
+	// Hash tables draw from no sequence, because a garbage collection changes how many are created. Other callers have one.
+	{"runtime/rand.go", "func rand() uint64 {\n", "if bubble := getg().bubble; bubble != nil { return deriveHashSeed(bubble.now) }\n"},
+	{"math/rand/rand.go", "//go:linkname runtime_rand runtime.rand", "FromSequence"},
+	{"math/rand/v2/rand.go", "//go:linkname runtime_rand runtime.rand", "FromSequence"},
+	{"os/tempfile.go", "//go:linkname runtime_rand runtime.rand", "FromSequence"},
 	{"runtime/select.go", "j := cheaprandn(uint32(norder + 1))\n", "if gp.bubble != nil { j = uint32(drawSeeded() % uint64(norder+1)) }\n"},
-	{"runtime/time.go", "t.rand = cheaprand()\n", "t.rand = uint32(drawSeeded())\n"},
+	// A timer's rank among those of one instant is drawn when it is set. How often it enters the heap depends on garbage collections.
+	{"runtime/time.go", "\ntype timer struct {\n", "rank uint32\n"},
+	{"runtime/time.go", "delay int64), arg any, seq uintptr) bool {\n", "if t.isFake { t.rank = uint32(drawSeeded()); t.rand = t.rank }\n"},
+	{"runtime/time.go", "t.rand = cheaprand()\n", "t.rand = t.rank\n"},
+	// The order of a map with pointer keys depends on addresses, which differ between two runs.
+	{"context/context.go", "\ntype cancelCtx struct {\n", "serial uint64\n"},
+	{"context/context.go", "propagateCancel(parent Context, child canceler) {\n", "c.serial = lastSerial.Add(1)\n"},
+	{"context/context.go", "for child := range c.children", ")"},
+	{"context/context.go", "for child := range ", "sortChildren("},
+	{"net/http/server.go", "\ts.mu.Lock()\n\n\tfor c := range s.activeConn", ")"},
+	{"net/http/server.go", "\ts.mu.Lock()\n\n\tfor c := range ", "sortConnections("},
+	{"net/http/server.go", "\tquiescent := true\n\tfor c := range s.activeConn", ")"},
+	{"net/http/server.go", "\tquiescent := true\n\tfor c := range ", "sortConnections("},
 	// Speed.
 	{"crypto/internal/fips140/rsa/keygen.go", "func GenerateKey(rand io.Reader, bits int) (*PrivateKey, error) {\n",
 		"rand = prependKnownPrimes(rand, bits)\n"},
@@ -59,7 +81,10 @@ var insertions = []insertion{
 
 // WriteFiles writes the changed files of the library in goRoot to outputDirectory. It returns the "Replace" map for 'go build -overlay'.
 func WriteFiles(goRoot, outputDirectory string) (map[string]string, error) {
-	sources := map[string]string{"runtime/simulation.go": runtimeAddition, "crypto/internal/fips140/rsa/simulation.go": rsaAddition}
+	sources := map[string]string{
+		"runtime/simulation.go": runtimeAddition, "crypto/internal/fips140/rsa/simulation.go": rsaAddition,
+		"context/simulation.go": contextAddition, "net/http/simulation.go": httpAddition,
+	}
 	for _, change := range insertions {
 		if sources[change.path] == "" {
 			source, err := os.ReadFile(filepath.Join(goRoot, "src", change.path))

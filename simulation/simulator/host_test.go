@@ -5,10 +5,13 @@ package simulator
 import (
 	"context"
 	"io"
+	"maps"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -56,6 +59,25 @@ func TestHostResumesGoschedAfterAllRunnableGoroutines(t *testing.T) {
 		runtime.Gosched()
 		assert.Equal(t, goroutineCount, finishedCount)
 	})
+}
+
+// A garbage collection empties pools and weak caches, whose refills create maps.
+func TestHostKeepsItsRandomValuesWhenMapsAreCreated(t *testing.T) {
+	drawValues := func(mapCount int) (values []int) {
+		runInWorld(t, 1, func(*testing.T, *virtual.World) {
+			createMap := func() map[int]bool { return map[int]bool{1: true, 2: true, 3: true, 4: true, 5: true, 6: true, 7: true} }
+			for range mapCount {
+				_ = slices.Collect(maps.Keys(createMap()))
+			}
+			time.Sleep(time.Second)
+			values = append(slices.Collect(maps.Keys(createMap())), time.Now().Nanosecond(), rand.Int(), rand.Int())
+		})
+		return values
+	}
+	drawValues(0) // The time at which a world starts depends on the previous one.
+	values := drawValues(0)
+	assert.Equal(t, values, drawValues(3))
+	assert.NotEqual(t, values[len(values)-2], values[len(values)-1])
 }
 
 func TestHostShiftsOnlyTheWallClock(t *testing.T) {
