@@ -40,3 +40,29 @@ func (l *Log[State]) SelectNetEffect(state State, versions authority.Versions, q
 	slices.Reverse(net)
 	return net
 }
+
+// maxEventDataBytes leaves room in a commit for all but the Data of its events.
+const maxEventDataBytes = authority.MaxCommitBytes / 4 * 3
+
+// moveLargeEventsToCheckpoint replaces the events with several subjects by their result, if change would be too large for a commit.
+// The difference between two states can be twice as large as either, and the ledger has no entry for such an event.
+func (l *Log[State]) moveLargeEventsToCheckpoint(base *snapshot[State], change *Change[State]) {
+	fold, dataBytes := l.options.Fold, 0
+	for _, event := range change.Events {
+		dataBytes += len(event.Data)
+	}
+	splitter, canSplit := fold.(authority.Splitter)
+	if !canSplit || dataBytes <= maxEventDataBytes {
+		return
+	}
+	var moved, kept []authority.Event
+	for _, event := range change.Events {
+		if splitter.ListSubjects(event) != nil {
+			moved = append(moved, event)
+		} else {
+			kept = append(kept, event)
+		}
+	}
+	change.Events, change.Seed = kept, new(fold.ApplyCommit(base.view.State, &authority.Commit{Events: moved}))
+	change.SeedVersions = base.versions.ApplyEvents(fold, moved)
+}

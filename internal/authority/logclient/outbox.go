@@ -264,10 +264,12 @@ func (l *Log[State]) drainOutbox(ctx context.Context) error {
 			return Change[State]{}, nil
 		}
 		events := listEvents(files[committedCount:], base.clock)
-		return Change[State]{
+		change := Change[State]{
 			Events: l.SelectNetEffect(base.view.State, base.versions, events), WithoutLease: true, isForced: true,
 			replayOf: hashes[len(hashes)-1], replayBase: base.view.Revision + 1,
-		}, nil
+		}
+		l.moveLargeEventsToCheckpoint(base, &change)
+		return change, nil
 	})
 	for _, path := range paths { // The oldest goes first, because the log names only the last.
 		if err == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -202,4 +203,35 @@ func TestDelayedDrainRemovesNoLaterFile(t *testing.T) {
 	}
 	submitValue(t, delayed, "name", "first")
 	require.Equal(t, "second", testutil.Must(other.Synchronize(t.Context())).State["name"])
+}
+
+// splittingFold gives the events with Data several subjects.
+type splittingFold struct{ logtest.Fold }
+
+func (splittingFold) ListSubjects(event authority.Event) []string {
+	if len(event.Data) == 0 {
+		return nil
+	}
+	return []string{event.Router}
+}
+
+func (splittingFold) SelectSubjects(event authority.Event, _ func(string) bool) authority.Event {
+	return event
+}
+
+func TestOutboxThatExceedsACommitTakesEffectAsACheckpoint(t *testing.T) {
+	repository := logtest.NewRepository()
+	options := newOptions(repository, t.TempDir(), 0)
+	options.Fold = splittingFold{}
+	log := testutil.Must(Open(options))
+	commitEvents(t, log, logtest.NewEvent("large", "initial"))
+	earlier := openSynchronizedLog(t, repository)
+	require.NoError(t, earlier.Enqueue(logtest.NewEvent("large", "earlier")))
+	large := logtest.NewEvent("large", "queued")
+	large.Data = []byte(`"` + strings.Repeat("a", authority.MaxCommitBytes) + `"`)
+	require.NoError(t, log.Enqueue(large, logtest.NewEvent("small", "queued")))
+	for _, host := range []*Log[logtest.Values]{log, earlier} {
+		require.Equal(t, logtest.Values{"large": "queued", "small": "queued"}, testutil.Must(host.Synchronize(t.Context())).State)
+	}
+	require.Empty(t, testutil.Must(log.ListQueued()))
 }
