@@ -57,7 +57,7 @@ The test was a second simulator that collects after 7 MB, against the usual one,
 |---|---|
 | A map's seed and its iteration's offset are a hash of the seed and the virtual time, so the refill of a pool or weak cache draws nothing | 0 of 6 |
 | A context cancels its children in order of creation, and an HTTP server closes its connections by address. Both iterated over maps with pointer keys, whose order follows the heap. | 1 of 4 |
-| A timer draws its rank when it is set. It drew one whenever it entered the heap, which depends on when stopped timers are removed. | @DET@ |
+| A timer draws its rank when it is set. It drew one whenever it entered the heap, which depends on when stopped timers are removed. | 6 of 6 |
 
 Code that iterates over a map with more than eight pointer keys, and acts in that order, can still make two runs differ.
 
