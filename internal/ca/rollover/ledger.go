@@ -69,7 +69,8 @@ func (m *Machine) ApplyLedger(l *Ledger, now time.Time) {
 		m.trimmedRevokedSKI = m.DeliveredSKI
 	}
 	for _, r := range m.Rollovers {
-		r.isUnrecorded = r.Emergency && !l.HasRequest(ledger.KindEmergencyRequested, r.ID)
+		r.isUnrecorded = r.Emergency && !l.HasRequest(ledger.KindEmergencyRequested, r.ID) ||
+			r.isOrdered() && !l.HasRequest(ledger.KindEmergencyFinished, r.ID)
 	}
 	m.resumeEmergencies(l, now)
 	m.applyQuarantine(l, now)
@@ -273,8 +274,20 @@ func (m *Machine) listEmergencyEntries(l *Ledger) (entries []ledger.Entry) {
 	}
 	// An emergency that was pre-empted ends when the others have revoked its key.
 	for _, emergency := range l.openEmergencies[m.routerName] {
-		if r := m.findRollover(emergency.ID); r != nil && r.Phase == api.PhasePreempted && !m.isRevoking() {
-			entries = append(entries, ledger.Entry{Kind: ledger.KindEmergencyFinished, ID: emergency.ID, Actor: ActorRecovery})
+		r := m.findRollover(emergency.ID)
+		if r == nil || r.Phase != api.PhasePreempted {
+			continue
+		}
+		finish := ledger.Entry{Kind: ledger.KindEmergencyFinished, ID: emergency.ID, Actor: ActorRecovery}
+		successor := findFirst(m.Rollovers, func(other *Rollover) bool {
+			return other.Emergency && other.Phase == api.PhaseDone && !other.StartedAt.Before(r.FinishedAt) &&
+				slices.Contains(other.RevokedSKIs, emergency.SKI)
+		})
+		if successor != nil {
+			finish.OccurredAt = successor.FinishedAt
+		}
+		if successor != nil || !m.isRevoking() {
+			entries = append(entries, finish)
 		}
 	}
 	return entries

@@ -115,12 +115,18 @@ func (m *Machine) applyOrderDeadlines() {
 	}
 }
 
-// isOrderWaiting reports whether the order r stays queued. It must not pre-empt an expedited emergency. Nor does it pre-empt an order with
-// an earlier deadline, if that deadline would leave less time to stage a new key than r has after that order's switch.
+// isOrderWaiting reports whether the order r stays queued. It must not pre-empt an expedited emergency. Nor does it discard the key that
+// is staged for an earlier deadline, if that deadline would leave less time to stage a new key than r has after the switch.
 func (m *Machine) isOrderWaiting(r *Rollover) bool {
 	earlier := m.findRolloverInPhase(api.PhasePublish, api.PhaseStage, api.PhaseSwitch)
-	if !r.isOrdered() || earlier == nil || !earlier.isOrdered() {
-		return r.isOrdered() && m.isRevokingExpedited()
+	if !r.isOrdered() || m.isRevokingExpedited() && (earlier == nil || !earlier.isOrdered()) {
+		return r.isOrdered()
+	}
+	if key := m.findDeliveredKey(); earlier == nil && key != nil && key.isRetired() && m.mayHoldKey() && !m.Replacements.IsSuspended {
+		earlier = &Rollover{} // The router has missed a switch, and gets the standby when it returns.
+	}
+	if earlier == nil || m.computeDeliveredKeyDeadline(earlier).IsZero() {
+		return false
 	}
 	switchAt := m.computeLatestSwitchTime(earlier, &Key{})
 	if earlier.Phase == api.PhaseSwitch {

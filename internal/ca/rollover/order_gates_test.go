@@ -155,3 +155,56 @@ func TestLaterOrderKeepsTheStagedKeyOfAnEarlierOne(t *testing.T) {
 	h.checkPublished(stagedSKI, false)
 	require.Zero(t, h.countEvents(api.EventGateOverridden))
 }
+
+func TestLaterOrderKeepsTheStagedKeyOfARouterThatHasMissedTheSwitch(t *testing.T) {
+	for _, returnsFirst := range []bool{true, false} {
+		h := newOrderHarness(t)
+		h.nonReportingCount, h.unreachable, h.heldSKI = 1, true, h.oldSKI
+		h.followLedger()
+		stagedSKI := h.GetStatus(h.now).StandbySKI
+		h.runFor(testCycle/10, testCycle/10)
+		h.checkPhase(orderedID, api.PhaseDrain)
+		h.unreachable = !returnsFirst
+		h.runFor(testCycle*18/10, testCycle/10)
+		h.recorded = h.recorded.ApplyEntries(
+			ledger.Entry{Kind: ledger.KindReplacementOrdered, ID: "later", Time: h.now, ExpiresAt: h.now.Add(9 * testCycle), Actor: "federation"})
+		h.followLedger()
+		h.unreachable, h.heldSKI = false, model.SKI{}
+		h.runUntil(h.deadline)
+		require.Equal(t, stagedSKI, h.router.SigningSKI)
+		h.runFor(6*testCycle, testCycle/10)
+		h.checkPhase("later-r1", api.PhaseDone)
+		h.checkPublished(stagedSKI, false)
+	}
+}
+
+func TestPreemptedOrdersBeyondTheHistoryLimitAreNotRepeated(t *testing.T) {
+	h := newOrderHarness(t)
+	h.Policy.HistoryLimit = 2
+	h.blockedPhase, h.blockedEvidence = api.PhaseStage, createBlockingRouterEvidence()
+	h.followLedger()
+	for _, id := range []string{"a", "b", "c", "d"} {
+		h.runAndOrder(time.Second, id)
+	}
+	startCount := h.countEvents(api.EventRolloverStarted)
+	h.followLedger()
+	require.Equal(t, startCount, h.countEvents(api.EventRolloverStarted))
+	h.checkPhase("d-r1", api.PhaseStage)
+	h.unblockAll()
+	h.followLedger()
+	require.Empty(t, NewLedger(h.recorded, testASN).ListOpenEmergencies())
+	require.Len(t, h.Rollovers, h.Policy.HistoryLimit)
+}
+
+func TestPreemptedOrderEndsWithTheEmergencyThatRevokesItsKey(t *testing.T) {
+	h := newOrderHarness(t)
+	h.blockedPhase, h.blockedEvidence = api.PhaseStage, createBlockingRouterEvidence()
+	h.followLedger()
+	id := h.startRequest(api.RolloverRequest{Emergency: true})
+	h.runFor(testCycle/5, testCycle/10)
+	h.checkPhase(id, api.PhaseDone)
+	h.runAndOrder(0, "later")
+	h.checkPhase("later-r1", api.PhaseStage)
+	recorded, _ := h.recorded.GetEmergency(testASN, orderedID)
+	require.WithinDuration(t, h.GetRollover(id, h.now).FinishedAt, recorded.Finish.At, time.Millisecond)
+}

@@ -169,7 +169,8 @@ type observations struct {
 	firstStartedAt time.Time
 	// failureSeenAt is when mayHaveFailedRouter last held for the drain's evidence.
 	failureSeenAt time.Time
-	// isUnrecorded means that the rollover is an emergency whose request the ledger lacks.
+	// isUnrecorded means that the rollover is an emergency whose request the ledger lacks, or an order whose end it lacks.
+	// ApplyLedger would queue such an order again once it was trimmed.
 	isUnrecorded bool
 }
 
