@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
@@ -205,6 +207,10 @@ func (c *logCopy[State]) update(ctx context.Context, repository Repository, wait
 			next.lost, links = nil, slices.Concat(c.listHistory(base.chain), links)
 		default: // Another recovery has lost them before their replay.
 			next, links, err = c.mergeWithRepository(ctx, repository, base, base.chain.GetHead())
+		}
+		if replacesFile && page.ForkedCount > 0 && c.getSigner != nil && httpapi.GetStatus(err) == http.StatusTooManyRequests &&
+			c.replayOtherForks(ctx, repository) == nil {
+			continue
 		}
 		if err != nil {
 			return nil, err

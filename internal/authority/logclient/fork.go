@@ -10,6 +10,7 @@ import (
 
 	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -68,6 +69,18 @@ func (c *logCopy[State]) mergeWithRepository(
 		next.lost = lost
 	}
 	return next, slices.Concat(shared, links), nil
+}
+
+// replayOtherForks makes room in Chain.Forked for the commits of this copy. It uses another copy, so that no view lacks them meanwhile.
+func (c *logCopy[State]) replayOtherForks(ctx context.Context, repository Repository) error {
+	other, err := Open(Options[State]{
+		ID: c.id, Fold: c.fold, Repository: repository, GetSigner: c.getSigner, Secret: c.secret, Logger: c.logger,
+		IsTrustedKey: func(ski model.SKI) bool { return c.isSignerTrusted(&authority.Commit{Signer: ski}) },
+	})
+	if err == nil {
+		_, err = other.Synchronize(ctx)
+	}
+	return err
 }
 
 func (c *logCopy[State]) pushSequence(ctx context.Context, repository Repository, sequence []authority.Link) (api.LogPushResult, error) {

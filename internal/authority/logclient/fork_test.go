@@ -3,6 +3,7 @@ package logclient
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -144,4 +145,26 @@ func TestReplayCommitsALostQuarantineTogetherWithItsEnd(t *testing.T) {
 		}
 	}
 	require.Equal(t, [][]ledger.Kind{{ledger.KindQuarantined, ledger.KindQuarantineLifted}, {logtest.KindValueSet}, nil}, kinds)
+}
+
+func TestAuthorityReplaysAnotherForkToMakeRoomForItsOwn(t *testing.T) {
+	repository := logtest.NewRepository()
+	commitEvents(t, openLog(repository, ""), logtest.NewEvent("name", "initial"))
+	backup := repository.Snapshot()
+	commitLargeFork := func(name string) *Log[logtest.Values] {
+		log, event := openSynchronizedLog(t, repository), logtest.NewEvent(name, "lost")
+		event.Data = []byte(`"` + strings.Repeat("a", authority.MaxCommitBytes*7/8) + `"`)
+		commitEvents(t, log, event)
+		return log
+	}
+	returning := commitLargeFork("own")
+	repository.Restore(backup)
+	commitLargeFork("other")
+	cache := openCache(repository, "")
+	testutil.Must(cache.Synchronize(t.Context()))
+	repository.Restore(backup)
+	commitEvents(t, openLog(repository, ""), logtest.NewEvent("name", "later"))
+	testutil.Must(cache.Synchronize(t.Context()))
+
+	require.Equal(t, logtest.Values{"name": "later", "own": "lost", "other": "lost"}, testutil.Must(returning.Synchronize(t.Context())).State)
 }

@@ -4,12 +4,14 @@ package logtest
 import (
 	"context"
 	"maps"
+	"net/http"
 	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/authority"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
@@ -87,10 +89,16 @@ func (r *Repository) PushLog(_ context.Context, push api.LogPush) (api.LogPushRe
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	_, links, err := authority.DecodeSequence(push.Log, push.Commits)
+	if err != nil {
+		return api.LogPushResult{}, err
+	}
 	for merge := (authority.Merge{Appended: links}); err == nil && !merge.IsEmpty(); {
 		merge, err = r.logs[push.Log].PlanMerge(links, false)
 		r.logs[push.Log] = r.logs[push.Log].ApplyMerge(merge)
 	}
 	r.notifyReaders()
+	if err != nil {
+		err = httpapi.Errorf(http.StatusTooManyRequests, "%w", err)
+	}
 	return api.LogPushResult{Epoch: r.epoch}, err
 }
