@@ -91,3 +91,16 @@ func TestTakeoverDoesNotTakeAnUnloadedEditForAnUnchangedFile(t *testing.T) {
 	f.waitUntil("the successor has applied its edited file", listChanges)
 	require.Len(t, changes.Changes, 1, "the start has added the withdrawn ROA")
 }
+
+func TestReloadSubmitsARemovalThatAStartHasSkipped(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	routers := f.memberSettings.Routers
+	standby, settings := f.startStandby()
+	standby.stopDaemon()
+	settings.Routers, settings.RemovedRouters = nil, []ca.RouterRemoval{{Name: routers[0].Name, Time: time.Now()}}
+	require.Empty(t, f.listDifferences())
+	f.restartAndDrainOutbox(standby)
+	require.NoError(t, f.operator.Post(t.Context(), standby.formatURL(daemon.ReloadPath), nil, nil))
+	f.restartAndDrainOutbox(standby)
+	require.Equal(t, []string{"enrol router r1"}, f.listDifferences())
+}

@@ -52,7 +52,17 @@ func (v Version) SelectCommonItems(other Version) Version { return v.RemoveItems
 func (v Version) RemoveItemsInForce(state State) Version {
 	return v.RemoveItems(Version{
 		Routers: state.Routers.selectConfigured(v), ROAs: state.ROAs, ASPAs: state.ASPAs, Freeze: state.IsFrozen(),
+		Removals: slices.DeleteFunc(slices.Clone(v.Removals), func(removal Removal) bool { return state.Routers.HasRouter(removal.Name) }),
 	})
+}
+
+// RemoveUndecidableRemovals returns v without each Removal that cannot be compared with its router's enrolment, as one by v0.4.0.
+func (v Version) RemoveUndecidableRemovals(state State) Version {
+	v.Removals = slices.DeleteFunc(slices.Clone(v.Removals), func(removal Removal) bool {
+		router, _ := state.Routers.FindRouter(removal.Name)
+		return router.EnrolledAt.IsZero()
+	})
+	return v
 }
 
 // CheckRemovals refuses a reload that deletes the table of a router that a file has enrolled, while the time of its Removal keeps it.

@@ -61,6 +61,8 @@ type hostLog struct {
 	mutex       sync.Mutex
 	applied     ca.AppliedVersion
 	appliedFile *ca.StateFile[ca.AppliedVersion]
+	// isUnsaved means that the last write of appliedFile has failed.
+	isUnsaved bool
 	// sources describes the files from which the applied version was read.
 	sources ca.SourceFiles
 
@@ -135,7 +137,7 @@ func (h *hostLog) applyReload(ctx context.Context, loaded *ca.LoadedConfig) erro
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	state, file := h.predictState(), loaded.Version
-	applied := h.applied.RemoveItems(h.applied.Unconfirmed.SelectCommonItems(file))
+	applied := h.applied.RemoveItems(h.applied.Unconfirmed.SelectCommonItems(file).RemoveUndecidableRemovals(state))
 	if err := memberlog.CheckRemovals(state, applied, file); err != nil {
 		return err
 	}
@@ -244,10 +246,14 @@ func (h *hostLog) runComparisons(ctx context.Context) error {
 				"reload, or run 'pathseal ca apply-config "+h.node.Daemon.Name+"' to", differences)
 		}
 		h.updateAppliedVersion(&observed)
+		delay := h.node.Settings.Cycle.Duration() // An event that the outbox has skipped may leave the view as it is.
+		if !h.repeatFailedSave() {
+			delay = computeMaxRetryDelay(delay)
+		}
 		select {
 		case <-changed:
 		case <-h.changed:
-		case <-time.After(h.node.Settings.Cycle.Duration()): // An event that the outbox has skipped may leave the view as it is.
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return nil
 		}

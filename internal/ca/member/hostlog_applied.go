@@ -46,9 +46,7 @@ func (h *hostLog) applyStart(loaded *ca.LoadedConfig) error {
 			return fmt.Errorf("queue the removal of router %s: %w", event.Router, err)
 		}
 	}
-	unconfirmed := next.RemoveItems(h.applied.RemoveItems(h.applied.Unconfirmed))
-	unconfirmed.Removals = nil // Each has its own time, so a reload must not decide it again.
-	h.saveAppliedVersion(next, unconfirmed)
+	h.saveAppliedVersion(next, next.RemoveItems(h.applied.RemoveItems(h.applied.Unconfirmed)))
 	return nil
 }
 
@@ -76,8 +74,16 @@ func (h *hostLog) saveAppliedVersion(version, unconfirmed memberlog.Version) {
 	if now := h.GetTimestamp(); h.sources.AreUnchanged() || h.applied.UnchangedAt.Time.IsZero() {
 		h.applied.UnchangedAt = now
 	}
-	_ = h.appliedFile.SaveState(h.applied) // It raises an alarm, and the next start submits only additions again.
+	h.isUnsaved = h.appliedFile.SaveState(h.applied) != nil // It raises an alarm, and the next start submits only additions again.
 	notify.Send(h.changed)
+}
+
+// repeatFailedSave reports whether the applied version is on the disk.
+func (h *hostLog) repeatFailedSave() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isUnsaved = h.isUnsaved && h.appliedFile.SaveState(h.applied) != nil
+	return !h.isUnsaved
 }
 
 // appliedObservation is what the last call of updateAppliedVersion has seen.

@@ -135,6 +135,9 @@ func (h *hostLog) importState(
 	}
 	for _, router := range file.Routers {
 		if !isInherited || routers[router.Name].Name == "" {
+			if enrolments[router.Name].StartedAt.IsZero() && !readBack.HasPublishedROAs && len(readBack.Certificates) == 0 {
+				router.EnrolledAt = time.Now().UTC() // The member's first start enrols it.
+			}
 			routers[router.Name] = router
 		}
 	}
