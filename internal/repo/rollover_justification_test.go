@@ -10,6 +10,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 )
@@ -63,4 +64,20 @@ func TestLedgerSummaryHasTheSuspicionOfACAKeyRollover(t *testing.T) {
 	record.Version, record.Phase, record.PhaseStartedAt = record.Version+1, api.CAPhaseDone, record.SuspectedAt.Add(time.Hour)
 	expected.FinishedAt = c.writeSuspectedRollover(record).PhaseStartedAt
 	require.Equal(t, []ledger.SuspectedCAKey{expected}, listSuspectedKeys())
+}
+
+func TestSuspicionOfACAKeyOutlastsTheNextRollover(t *testing.T) {
+	var trust trustState
+	suspectedAt := time.Unix(1000, 0).UTC()
+	writeRollover := func(index byte, suspectedAt time.Time) []ledger.SuspectedCAKey {
+		record := api.CARolloverRecord{CARollover: api.CARollover{OldSKI: model.SKI{index}, Phase: api.CAPhaseDone}}
+		record.SuspectedAt, record.PhaseStartedAt = suspectedAt, time.Unix(2000, 0).UTC()
+		trust = trust.applyCommand(firstASN, &trustCommand{Rollover: &record})
+		return trust.listSuspectedCAKeys([]ledger.Member{{ASN: firstASN}})
+	}
+	expected := writeRollover(1, suspectedAt)
+	require.Len(t, expected, 1)
+	require.Equal(t, expected, writeRollover(1, suspectedAt), "another version of the record")
+	require.Equal(t, expected, writeRollover(2, time.Time{}))
+	require.Equal(t, expected, writeRollover(3, time.Time{}))
 }

@@ -17,6 +17,9 @@ import (
 // maxSuccessionCount limits how often the trust anchor's key can be replaced.
 const maxSuccessionCount = 256
 
+// maxEarlierSuspicionCount bounds the list of one network in trustState.EarlierSuspicions.
+const maxEarlierSuspicionCount = 8
+
 // trustState is the part of the replicated state that concerns the keys of the CAs themselves.
 type trustState struct {
 	// Version increases with every change to TLSUpdate or Successions, whose digest is Hash.
@@ -26,6 +29,8 @@ type trustState struct {
 	Successions []api.Succession
 	// Rollovers holds the latest CA key rollover of each network.
 	Rollovers map[uint32]api.CARolloverRecord
+	// EarlierSuspicions holds the latest of each network's earlier rollovers that had a suspicion. A trust anchor on v0.4.0 drops that.
+	EarlierSuspicions map[uint32][]api.CARollover
 }
 
 // trustCommand stores Rollover if that is set. Otherwise it replaces the trust material of Version.
@@ -48,6 +53,11 @@ func (t trustState) acceptsCommand(asn uint32, command *trustCommand) bool {
 
 func (t trustState) applyCommand(asn uint32, command *trustCommand) trustState {
 	if command.Rollover != nil {
+		if previous := t.Rollovers[asn]; !previous.SuspectedAt.IsZero() && previous.OldSKI != command.Rollover.OldSKI {
+			earlier := t.EarlierSuspicions[asn]
+			t.EarlierSuspicions = copyMap(t.EarlierSuspicions)
+			t.EarlierSuspicions[asn] = append(slices.Clone(earlier[max(0, len(earlier)+1-maxEarlierSuspicionCount):]), previous.CARollover)
+		}
 		t.Rollovers = copyMap(t.Rollovers)
 		t.Rollovers[asn] = *command.Rollover
 	} else {
@@ -68,21 +78,27 @@ func normalizeRolloverTimes(record api.CARolloverRecord) api.CARolloverRecord {
 
 func (t trustState) listSuspectedCAKeys(members []ledger.Member) (keys []ledger.SuspectedCAKey) {
 	for _, member := range members {
-		record := normalizeRolloverTimes(t.Rollovers[member.ASN])
-		if record.SuspectedAt.IsZero() {
-			continue
+		for _, earlier := range t.EarlierSuspicions[member.ASN] {
+			keys = append(keys, describeSuspectedCAKey(member.ASN, api.CARolloverRecord{CARollover: earlier}))
 		}
-		request := ledger.Decision{At: record.StartedAt, Actor: record.Actor, SuspectedAt: record.SuspectedAt}
-		if ledger.ValidateReason(record.Reason) == nil {
-			request.Reason = record.Reason
+		if record := t.Rollovers[member.ASN]; !clock.NormalizeTime(record.SuspectedAt).IsZero() {
+			keys = append(keys, describeSuspectedCAKey(member.ASN, record))
 		}
-		key := ledger.SuspectedCAKey{Member: member.ASN, SKI: record.OldSKI, Request: request}
-		if !record.IsInProgress() {
-			key.FinishedAt = record.PhaseStartedAt
-		}
-		keys = append(keys, key)
 	}
 	return keys
+}
+
+func describeSuspectedCAKey(asn uint32, record api.CARolloverRecord) ledger.SuspectedCAKey {
+	record = normalizeRolloverTimes(record)
+	request := ledger.Decision{At: record.StartedAt, Actor: record.Actor, SuspectedAt: record.SuspectedAt}
+	if ledger.ValidateReason(record.Reason) == nil {
+		request.Reason = record.Reason
+	}
+	key := ledger.SuspectedCAKey{Member: asn, SKI: record.OldSKI, Request: request}
+	if !record.IsInProgress() {
+		key.FinishedAt = record.PhaseStartedAt
+	}
+	return key
 }
 
 func (t trustState) formatHash() string { return hex.EncodeToString(t.Hash[:]) }

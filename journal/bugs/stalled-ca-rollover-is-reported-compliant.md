@@ -11,3 +11,6 @@ Found by a model tester.
 **Test.** `TestSuspectedCAKeyHasOneRowFromTheStartOfItsRollover`, `TestLedgerSummaryHasTheSuspicionOfACAKeyRollover`.
 
 **Cost.** The summary has a new field, which v0.4.0 ignores.
+
+**The next rollover replaced that record,** so a suspicion that a trust anchor on v0.4.0 had dropped left the report. Replicas now keep a member's last eight such rollovers,
+in a new field of their state: `TestSuspicionOfACAKeyOutlastsTheNextRollover`. No script shows it.
