@@ -59,6 +59,7 @@ type replica struct {
 	usages           usageCache
 	rates            writeRates
 	presence         caPresence
+	cacheHosts       cacheHosts
 	sharedReads      readScheduler
 	memberSignals    memberSignals
 	lastConfirmation atomic.Pointer[confirmation]

@@ -36,6 +36,7 @@ func (r *replica) serveReport(writer http.ResponseWriter, request *http.Request)
 		r.reports.Serve(writer, request, caller)
 		return nil
 	}
+	r.cacheHosts.recordRequest(request, caller)
 	body, err := readBody(writer, request, maxReportBytes)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/cachetunnel"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -22,6 +23,7 @@ func (r *router) registerKeyAPI() {
 	httpapi.HandleJSON(mux, "POST "+api.PathSigningKey, authorities, r.activateKey)
 	httpapi.HandleJSON(mux, "POST "+api.PathSigningKeyStop, authorities, r.stopKeys)
 	r.cacheTunnel.RegisterRoutes(mux, r.viewClient.NeedsTunnel)
+	cachetunnel.RegisterTrustRoute(mux, r.daemon.Credentials)
 	httpapi.HandleQuery(mux, "GET "+api.PathKeyUsage, httpapi.AllowRead, r.getKeyUsage)
 }
 

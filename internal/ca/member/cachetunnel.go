@@ -1,16 +1,19 @@
 package member
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/cachetunnel"
 	"pathseal.example/pathseal/internal/node/daemon"
 )
@@ -27,6 +30,9 @@ type cacheTunnel struct {
 	isRunning atomic.Bool
 	// hasFailed means that the latest attempt has raised the alarm.
 	hasFailed atomic.Bool
+	// sentUpdate is the trust update that the router's process from routerStartedAt has applied. The running attempt owns both.
+	sentUpdate      []byte
+	routerStartedAt time.Time
 }
 
 // clearAlarm ends the alarm if this tunnel has raised it. Another that still fails raises it again with its next attempt.
@@ -55,6 +61,7 @@ func (t *cacheTunnel) start(ctx context.Context, client routerClient) {
 			t.hasFailed.Store(true)
 			m.Daemon.Alarms.Raise(alarmCacheTunnelFailed, daemon.SeverityWarning,
 				fmt.Sprintf("router %s has only standard caches, and the CA cannot carry its reports: %v", t.link.settings.Name, err))
+			t.sendTrustUpdate(ctx, client)
 		}
 		clock.Sleep(ctx, time.Until(retryAt))
 		t.isRunning.Store(false)
@@ -62,23 +69,52 @@ func (t *cacheTunnel) start(ctx context.Context, client routerClient) {
 	})
 }
 
+// sendTrustUpdate gives the router the TLS revocations that a tunnel would have carried. The next attempt repeats a failed call.
+func (t *cacheTunnel) sendTrustUpdate(ctx context.Context, client routerClient) {
+	update := t.member.Daemon.Credentials.GetTrustUpdate()
+	if len(update) == 0 || bytes.Equal(update, t.sentUpdate) && client.status.StartedAt.Equal(t.routerStartedAt) {
+		return
+	}
+	if err := cachetunnel.SendTrustUpdate(ctx, client.sendRequest, update); err != nil {
+		t.member.Daemon.Logger.Debug("TLS revocations not sent", "router", t.link.settings.Name, "error", err)
+	} else {
+		t.sentUpdate, t.routerStartedAt = update, client.status.StartedAt
+	}
+}
+
 // dialFederationCache tries, in a random order, the caches that the leader names and those of the configuration.
+// Only the replica to which a cache reports knows its host, so each replica's answer can add addresses.
 func (m *member) dialFederationCache(ctx context.Context) (net.Conn, error) {
 	timeout := computeCallTimeout(m.Settings.Cycle.Duration())
 	listContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	addresses, listErr := m.gates.client.ListFederationCaches(listContext)
-	for _, cache := range m.GetLoadedConfig().Caches {
-		addresses = append(addresses, cache.Address)
+	hostLists := make(chan []string, len(m.Settings.Repository))
+	for _, replica := range m.Settings.Repository {
+		go func() {
+			var hosts []string
+			_ = m.replicaClient.Get(listContext, strings.TrimSuffix(replica, "/")+api.PathCacheHosts, &hosts) // Another replica may answer.
+			hostLists <- hosts
+		}()
 	}
+	named, listErr := m.gates.client.ListFederationCaches(listContext)
 	err := errors.New("the repository names no cache of the federation")
 	if listErr != nil {
 		err = fmt.Errorf("list the federation's caches: %w", listErr)
 	}
-	for _, index := range rand.Perm(len(addresses)) { //nolint:gosec // The order only spreads the load.
-		var connection net.Conn
-		if connection, err = cachetunnel.DialCache(ctx, m.Daemon.Credentials, addresses[index], timeout); err == nil {
-			return connection, nil
+	isTried := map[string]bool{}
+	for range m.Settings.Repository {
+		addresses := cachetunnel.SelectAddresses(named, <-hostLists)
+		for _, cache := range m.GetLoadedConfig().Caches {
+			addresses = append(addresses, cache.Address)
+		}
+		for _, index := range rand.Perm(len(addresses)) { //nolint:gosec // The order only spreads the load.
+			if address := addresses[index]; !isTried[address] {
+				isTried[address] = true
+				var connection net.Conn
+				if connection, err = cachetunnel.DialCache(ctx, m.Daemon.Credentials, address, timeout); err == nil {
+					return connection, nil
+				}
+			}
 		}
 	}
 	return nil, err

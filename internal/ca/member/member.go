@@ -53,11 +53,13 @@ type member struct {
 	admittedSKIs sync.Map
 	startedAt    time.Time
 	gates        *gateWatcher
-	events       *eventLog
-	inputs       chan memberInput
-	links        sync.WaitGroup
-	connections  *reverse.Registry
-	eventCounter *prometheus.CounterVec
+	// replicaClient is for requests to one replica.
+	replicaClient *httpapi.Client
+	events        *eventLog
+	inputs        chan memberInput
+	links         sync.WaitGroup
+	connections   *reverse.Registry
+	eventCounter  *prometheus.CounterVec
 
 	// mutex lets API handlers read the remaining fields, which only the event loop writes.
 	mutex  sync.Mutex
@@ -120,6 +122,7 @@ func runMember(ctx context.Context, n *ca.Node) error {
 	client := httpapi.NewClient(n.Daemon.Credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
 	defer client.Close()
 	n.Repository.Watch.LimitConnections(client)
+	m.replicaClient = client
 	m.gates = newGateWatcher(n, report.NewClient(client.HTTP, n.Settings.Repository, n.Settings.Cycle.Duration()))
 	m.connections = acceptRouterConnections(n, m.wakeLink)
 	m.log.connections = m.connections

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,8 +47,27 @@ type message struct {
 // SendFunc sends one request to the router's management API, as httpapi.Client.Do does. Calls overlap.
 type SendFunc func(ctx context.Context, method, path string, input, output any) error
 
+// SelectAddresses returns the addresses that a CA may dial for those that the federation's caches have named. hosts is from
+// api.PathCacheHosts. A cache that names another host, as behind NAT, gets its port at each of hosts.
+func SelectAddresses(named, hosts []string) (addresses []string) {
+	isLoopback := func(host string) bool { return net.ParseIP(host).IsLoopback() }
+	for _, address := range named {
+		namedHost, port, err := net.SplitHostPort(address)
+		switch {
+		case err != nil:
+		case slices.Contains(hosts, namedHost), isLoopback(namedHost) && slices.ContainsFunc(hosts, isLoopback):
+			addresses = append(addresses, address)
+		default:
+			for _, host := range hosts {
+				addresses = append(addresses, net.JoinHostPort(host, port))
+			}
+		}
+	}
+	return addresses
+}
+
 // DialCache connects to address once a TLS handshake has shown that a cache of the federation, or of the network of credentials,
-// listens there. A cache chooses its address, and the router the connection's bytes, so together they could otherwise reach any service.
+// listens there. A cache chooses its port, and the router the connection's bytes, so together they could otherwise reach other services.
 func DialCache(ctx context.Context, credentials *identity.Credentials, address string, timeout time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -122,3 +122,18 @@ func TestCAConnectsOnlyToACacheThatItsRoutersAccept(t *testing.T) {
 	assert.False(t, isConnected(federation.IssueCredentials(identity.FederationASN, identity.RoleRepo, "0")))
 	assert.False(t, isConnected(nil), "a service without TLS")
 }
+
+func TestCacheChoosesNoHostThatTheReplicaHasNotSeen(t *testing.T) {
+	hosts := []string{"192.0.2.1", "cache.example"}
+	for named, expected := range map[string][]string{
+		"192.0.2.1:323":     {"192.0.2.1:323"},
+		"cache.example:323": {"cache.example:323"},
+		"198.51.100.1:80":   {"192.0.2.1:80", "cache.example:80"},
+		"127.0.0.1:80":      {"192.0.2.1:80", "cache.example:80"},
+		"invalid":           nil,
+	} {
+		require.Equal(t, expected, SelectAddresses([]string{named}, hosts), named)
+	}
+	require.Empty(t, SelectAddresses([]string{"192.0.2.1:323"}, nil))
+	require.Equal(t, []string{"127.0.0.2:323"}, SelectAddresses([]string{"127.0.0.2:323"}, []string{"127.0.0.1"}))
+}

@@ -326,8 +326,8 @@ func (a *Authority) newUncertifiedError() error {
 	return config.InputErrorf("the TLS authority of AS%d has no certificate from the federation yet", a.asn)
 }
 
-// listHosts returns the hosts that IssueLeaf has certified.
-func listHosts(leaf *x509.Certificate) []string {
+// ListHosts returns the hosts that IssueLeaf has certified.
+func ListHosts(leaf *x509.Certificate) []string {
 	hosts := slices.Clone(leaf.DNSNames)
 	for _, address := range leaf.IPAddresses {
 		hosts = append(hosts, address.String())

@@ -92,5 +92,5 @@ func (f Files) ReadHolder() (holder Identity, hosts []string, err error) {
 		return holder, nil, err
 	}
 	holder, err = FromCertificate(certificate)
-	return holder, listHosts(certificate), err
+	return holder, ListHosts(certificate), err
 }

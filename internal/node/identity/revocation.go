@@ -52,7 +52,7 @@ func (a *Authority) RecordCertificate(certificatePEM []byte) error {
 		a.issued = append(a.issued, issuedCertificate{
 			Holder: holder, Serial: certificate.SerialNumber.Bytes(), KeyDigest: keyDigest[:],
 			NotBefore: getIssueTime(certificate), NotAfter: certificate.NotAfter, IssuerKeyID: certificate.AuthorityKeyId,
-			Hosts: listHosts(certificate), Terms: GetTerms(certificate), Certificate: memberCertificate,
+			Hosts: ListHosts(certificate), Terms: GetTerms(certificate), Certificate: memberCertificate,
 			NewRootKeyID: findNewRootKeyID(certificatePEM),
 		})
 	}

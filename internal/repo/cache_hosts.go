@@ -1,0 +1,61 @@
+package repo
+
+import (
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// cacheHosts records where the federation's caches are, by evidence that a cache cannot choose. A CA opens a cache tunnel to no other host.
+// It is safe for concurrent use.
+type cacheHosts struct {
+	mutex  sync.Mutex
+	byName map[string]cacheOrigin
+}
+
+type cacheOrigin struct {
+	source    netip.Addr
+	certified []string
+	seenAt    time.Time
+}
+
+func parseSourceAddress(request *http.Request) netip.Addr {
+	source, _ := netip.ParseAddrPort(request.RemoteAddr) // A TCP connection always has one.
+	return source.Addr().Unmap().WithZone("")
+}
+
+// recordRequest takes a request that caller has sent to this replica itself.
+func (c *cacheHosts) recordRequest(request *http.Request, caller identity.Identity) {
+	if caller.Role != identity.RoleCache || !caller.IsFederation() {
+		return
+	}
+	origin := cacheOrigin{parseSourceAddress(request), identity.ListHosts(request.TLS.PeerCertificates[0]), time.Now()}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.byName == nil {
+		c.byName = map[string]cacheOrigin{}
+	}
+	c.byName[caller.Name] = origin
+}
+
+// listHosts omits the loopback address unless request comes from this machine too.
+func (c *cacheHosts) listHosts(request *http.Request, maxAge time.Duration) (hosts []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for name, origin := range c.byName {
+		if time.Since(origin.seenAt) > maxAge {
+			delete(c.byName, name)
+			continue
+		}
+		hosts = append(hosts, origin.certified...)
+		if !origin.source.IsLoopback() || parseSourceAddress(request).IsLoopback() {
+			hosts = append(hosts, origin.source.String())
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
