@@ -79,3 +79,14 @@ Where the product loses data against the stronger statement, that statement stay
 | 17 | Mutual TLS everywhere | The sentence now names the APIs and RTR, and the exceptions. Weaker. |
 | 18 | A killed router costs a second | Its peers retain its routes for `restart_time`, so a transit router took 118 seconds. Revoking sooner would lose those routes. The page gives the figure. |
 | 19 | `--reason` and `--suspected-at` | [Fixed in the product](bugs/ca-compromise-refuses-suspicion.md). |
+
+### The four that stayed open
+
+| No. | Resolution |
+|---|---|
+| 3 | No fix exists beyond a certificate's expiry: the old key then ends at every router, whether or not the gate has opened. The overview no longer says "as long as it must". The earlier override after seven days is the manifest's lifetime, when a silent router has lost the network's keys anyway. |
+| 4 | P2 and P4 cannot both hold for a router that returns two cycles after the revocation; the [known issue](../knownissues/README.md) has the script. P2 no longer says "cut off or not". |
+| 5 | No fix exists once every copy is lost. The statement is in the changelog of v0.4.0, which stays as released; the manual has only the exception. |
+| 11 | [Fixed in the product](bugs/router-without-tunnel-accepts-revoked-credentials.md) for every router that a CA manages. |
+
+So 3, 4 and 5 end with the weaker statement.
