@@ -88,6 +88,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [ledger](ledger.md) | The repository derives and enforces one list of final decisions | Appends take 6 ms, also after ten years |
 | [ca-ledger](ca-ledger.md) | CAs reconcile their state with the ledger on every pass | No takeover or restore undoes a decision; rollovers are as fast |
 | [key-report-from-the-ledger](key-report-from-the-ledger.md) | The report reads one summary of the ledger | Complete with every CA down; ten years in about 1 s |
+| [compromised-replica](compromised-replica.md) | Not built: proofs that keep one replica from revoking a key | None; it needs Byzantine consensus |
 | [revocation-records](revocation-records.md) | One mergeable record per revoked key, stored outside Raft and passed on as changes | Revocations need no leader and survive a rollback; a rollover's bytes no longer grow with history |
 | [ca-lease](ca-lease.md) | A lease that the contender times, checked by replicas and routers | Standby CAs; a takeover in about a minute |
 | [member-record](member-record.md) | The rollover state, without private keys, is stored in the repository | Rollovers continue after the loss of a CA's host |

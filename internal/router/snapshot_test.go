@@ -143,7 +143,7 @@ func TestIncrementalSnapshotsEqualFullComputations(t *testing.T) {
 		}
 		announced := expected.listMissingKeys(ids, maxAnnouncedKeyCount/2, maxAnnouncedKeyCount)
 		require.Equal(t, announced, current.missingKeys.ListIDs())
-		named := current.listNamedKeys(0)
+		named := current.listNamedKeys(0, nil)
 		for messages := appendNamedKeyChanges(nil, sent, named); len(messages) > 0; {
 			length, headerLength := int(binary.BigEndian.Uint16(messages[16:])), len(bgp.AppendExtension(nil, bgp.SubtypeMissingKeys, nil))
 			require.NoError(t, received.ApplyMessage(messages[headerLength:length]))

@@ -114,9 +114,9 @@ type tunnelExpiries struct {
 func (e tunnelExpiries) applyUpdate(update *rtr.Update, current *View, cycle model.Cycle, now Instant) tunnelExpiries {
 	next := tunnelExpiries{&View{Keys: update.Keys, ReadAt: update.ReadAt}, slices.Clone(e.ended)}
 	if e.latest.ComputeFreshTime(cycle, now.Boot) > 0 {
-		for index := range e.latest.Keys {
-			if key := &e.latest.Keys[index]; isCertificateExpiring(key, cycle, now) {
-				next.ended = append(next.ended, key.KeyID)
+		for _, id := range update.Keys.ListChangedIDs(e.latest.Keys) {
+			if slices.ContainsFunc(e.latest.FindKeys(id), func(key Key) bool { return isCertificateExpiring(&key, cycle, now) }) {
+				next.ended = append(next.ended, id)
 			}
 		}
 	}

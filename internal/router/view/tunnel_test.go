@@ -68,7 +68,8 @@ func TestTunnelNamesAnExpiringKeyUntilTheStandardCacheLacksIt(t *testing.T) {
 	keys[2].ExpiresAt = now.Wall.Add(24 * time.Hour)
 	var expiries tunnelExpiries
 	listAfterUpdate := func(published, standard []Key) []model.KeyID {
-		expiries = expiries.applyUpdate(&rtr.Update{Data: rtr.Data{Keys: published, ReadAt: now.Boot}}, &View{Keys: standard}, cycle, now)
+		update := &rtr.Update{Keys: keytable.New(published...), ReadAt: now.Boot}
+		expiries = expiries.applyUpdate(update, &View{Keys: keytable.New(standard...)}, cycle, now)
 		return expiries.listKeys(keys[0].ASN, cycle, now)
 	}
 	expected := []model.KeyID{keys[0].KeyID}
