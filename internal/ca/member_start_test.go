@@ -85,7 +85,9 @@ func TestTakeoverDoesNotTakeAnUnloadedEditForAnUnchangedFile(t *testing.T) {
 		f.waitUntil("the reload has succeeded", func() bool { return f.reloadMember() == nil })
 	}
 	var changes api.ConfigChanges
-	listChanges := func() bool { return f.operator.Post(t.Context(), standby.formatURL(api.PathConfigApply), nil, &changes) == nil }
+	listChanges := func() bool {
+		return f.operator.Post(t.Context(), standby.formatURL(api.PathConfigApply), nil, &changes) == nil
+	}
 	f.waitUntil("the successor has applied its loaded file", listChanges)
 	f.restartAndDrainOutbox(standby)
 	f.waitUntil("the successor has applied its edited file", listChanges)

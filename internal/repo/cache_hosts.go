@@ -59,3 +59,7 @@ func (c *cacheHosts) listHosts(request *http.Request, maxAge time.Duration) (hos
 	slices.Sort(hosts)
 	return slices.Compact(hosts)
 }
+
+func (r *replica) serveCacheHosts(request *http.Request) ([]string, error) {
+	return r.cacheHosts.listHosts(request, r.cycle.FreshnessLimit()), nil
+}

@@ -78,9 +78,7 @@ func (r *replica) registerRoutes(mux *httpapi.Mux) {
 	httpapi.HandleQuery(mux, "GET "+api.PathRepoStatus, httpapi.AllowAnyNetwork(), r.serveStatus)
 	mux.Handle("POST "+pathMessages, httpapi.AllowFederation(identity.RoleRepo), errorHandler(r.transport.receiveBatch))
 	mux.Handle("POST "+pathReportStream, httpapi.AllowFederation(identity.RoleRepo), errorHandler(r.serveReportStream))
-	httpapi.HandleQuery(mux, "GET "+api.PathCacheHosts, httpapi.AllowAnyNetwork(identity.RoleCA), func(request *http.Request) ([]string, error) {
-		return r.cacheHosts.listHosts(request, r.cycle.FreshnessLimit()), nil
-	})
+	httpapi.HandleQuery(mux, "GET "+api.PathCacheHosts, httpapi.AllowAnyNetwork(identity.RoleCA), r.serveCacheHosts)
 	for _, path := range report.Paths {
 		mux.Handle("POST "+path, httpapi.AllowAnyNetwork(), errorHandler(r.serveReport))
 	}

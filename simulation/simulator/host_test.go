@@ -65,7 +65,9 @@ func TestHostResumesGoschedAfterAllRunnableGoroutines(t *testing.T) {
 func TestHostKeepsItsRandomValuesWhenMapsAreCreated(t *testing.T) {
 	drawValues := func(mapCount int) (values []int) {
 		runInWorld(t, 1, func(*testing.T, *virtual.World) {
-			createMap := func() map[int]bool { return map[int]bool{1: true, 2: true, 3: true, 4: true, 5: true, 6: true, 7: true} }
+			createMap := func() map[int]bool {
+				return map[int]bool{1: true, 2: true, 3: true, 4: true, 5: true, 6: true, 7: true}
+			}
 			for range mapCount {
 				_ = slices.Collect(maps.Keys(createMap()))
 			}

@@ -177,7 +177,8 @@ func (l *Log[State]) ListQueued() (events []authority.Event, err error) {
 // FindOutboxCommitTime returns the time of the first commit from any host's outbox after since, or zero if the copy has none.
 func (l *Log[State]) FindOutboxCommitTime(since time.Time) time.Time {
 	for _, link := range l.copy.getSnapshot().chain.Links {
-		if commit, _, err := authority.DecodeCommit(link.Content); err == nil && commit.ReplayBase == commit.Revision && commit.Time.After(since) {
+		commit, _, err := authority.DecodeCommit(link.Content)
+		if err == nil && commit.ReplayBase == commit.Revision && commit.Time.After(since) {
 			return commit.Time
 		}
 	}
