@@ -37,6 +37,8 @@ type Group struct {
 	preferredIndex atomic.Int64
 	// shedTerm is that of the last leader which the group has left on request. It stays if it has had to return.
 	shedTerm atomic.Uint64
+	// leaderURL points to that leader in baseURLs, or is nil.
+	leaderURL atomic.Pointer[string]
 	// lastLatency and previousLatency are the durations of the last two successful attempts at short requests.
 	lastLatency, previousLatency atomic.Int64
 }
@@ -63,6 +65,21 @@ func newOrderedGroup(addresses []string, cycle time.Duration) *Group {
 
 // PreferNextReplica makes the next Call begin with another replica.
 func (g *Group) PreferNextReplica() { g.preferredIndex.Add(1) }
+
+// listAttemptIndexes returns the order of a call's attempts. A leader that has asked the group to leave is the last alternative,
+// so that slow followers do not send their clients back to it.
+func (g *Group) listAttemptIndexes() (indexes []int) {
+	firstIndex, leaderURL := int(g.preferredIndex.Load()), g.leaderURL.Load()
+	var leaderIndexes []int
+	for offset := range g.baseURLs {
+		if index := (firstIndex + offset) % len(g.baseURLs); offset > 0 && leaderURL == &g.baseURLs[index] {
+			leaderIndexes = append(leaderIndexes, index)
+		} else {
+			indexes = append(indexes, index)
+		}
+	}
+	return append(indexes, leaderIndexes...)
+}
 
 // computeHedgeDelay lengthens the delay after two slow answers in a row. The fastest replica was slow in both, so
 // the repository is overloaded, and each further attempt would add a request and a TLS handshake to its load.
@@ -190,14 +207,14 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 
 	outcomes := make(chan outcome[Result], replicaCount)
 	progress := make(chan struct{}, 1)
-	firstIndex := int(group.preferredIndex.Load())
+	indexes := group.listAttemptIndexes()
 	var started []*transfer
 	var slowTransferTimeout, uploadTrialEnd <-chan time.Time
 	startAttempt := func() bool {
 		if len(started) == replicaCount {
 			return false
 		}
-		index := (firstIndex + len(started)) % replicaCount
+		index := indexes[len(started)]
 		group.preferredIndex.Store(int64(index))
 		attemptContext, cancelAttempt := context.WithCancel(ctx)
 		attempt := Attempt{group.baseURLs[index], progress, &transfer{cancel: cancelAttempt}}
@@ -226,6 +243,7 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 			if finished.err == nil {
 				group.preferredIndex.Store(int64(finished.index))
 				if finished.shedTerm != 0 && group.shedTerm.Swap(finished.shedTerm) != finished.shedTerm {
+					group.leaderURL.Store(&group.baseURLs[finished.index])
 					group.PreferNextReplica()
 				}
 				if isShortRequest {
@@ -240,7 +258,7 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 				return result, final.error
 			}
 			isOverloaded = httpapi.IsOverloaded(finished.err)
-			isLast, hasOthers := finished.index == (firstIndex+len(started)-1)%replicaCount, len(started)-len(failures) > 1
+			isLast, hasOthers := finished.index == indexes[len(started)-1], len(started)-len(failures) > 1
 			if isOverloaded && isLast && hasOthers {
 				started = started[:len(started)-1] // The next attempt asks the same replica, in case the earlier answer is lost.
 				continue

@@ -78,3 +78,12 @@ func TestLostAnswerOfASlowLeaderIsRequestedAgain(t *testing.T) {
 		require.Equal(t, 15500*time.Millisecond, time.Since(startedAt))
 	})
 }
+
+func TestLeaderThatHasShedAClientIsItsLastAlternative(t *testing.T) {
+	group := newOrderedGroup([]string{"a", "b", "leader", "d"}, time.Minute)
+	group.leaderURL.Store(&group.baseURLs[2])
+	for _, expected := range [][]int{{0, 1, 3, 2}, {1, 3, 0, 2}, {2, 3, 0, 1}, {3, 0, 1, 2}} {
+		require.Equal(t, expected, group.listAttemptIndexes())
+		group.PreferNextReplica()
+	}
+}
