@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"sync/atomic"
 
 	"pathseal.example/pathseal/internal/node/failover"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -26,8 +27,17 @@ func (c *Client) RevokeKey(ctx context.Context, request revocation.Request) (rev
 	if err != nil {
 		return revocation.Receipt{}, err
 	}
+	// A repetition must not wait behind the handshakes of all other clients, which overload causes. The first attempt may have a connection.
+	prioritized := newClient(c.credentials, c.replicas, c.clock)
+	prioritized.http.RequestPriority()
+	defer prioritized.Close()
+	var attemptCount atomic.Int32
 	return failover.Call(ctx, c.replicas, 0, func(ctx context.Context, attempt failover.Attempt) (revocation.Receipt, error) {
-		receipt, err := exchangeJSON[revocation.Receipt](ctx, c, attempt, http.MethodPost, revocation.PathRequest, signed)
+		client := c
+		if attemptCount.Add(1) > 1 {
+			client = prioritized
+		}
+		receipt, err := exchangeJSON[revocation.Receipt](ctx, client, attempt, http.MethodPost, revocation.PathRequest, signed)
 		if httpapi.GetStatus(err) == http.StatusBadRequest {
 			err = failover.MarkFinal(err)
 		}
