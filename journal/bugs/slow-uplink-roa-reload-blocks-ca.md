@@ -11,4 +11,5 @@ With a competitor at all times, the reload had not finished after 171 s. With on
 The tester's script allowed 170 s for an estimated 13 MB. The reload sends 21 MB also at 10 Mbit/s, which takes 168 s at 1 Mbit/s, so
 [its replacement](../../knownissues/scripts/slow-uplink-roa-reload-blocks-ca) allows 210 s. The earlier code has published nothing by then.
 
-**Not covered.** The commit is still one upload, and an emergency's commit waits for its end: 85 s in that script.
+**An emergency's commit waited for the end of that upload,** 85 s in that script. It now interrupts a commit above 512 kB without objects within 2 s, and the outbox repeats that from its start.
+`TestOnlyAnUrgentCommitInterruptsALargeOne` shows it. In one run of the script the router left its key after 1.3 s, and the reload took 140 s. An interrupted command fails with an unknown outcome.
