@@ -143,3 +143,30 @@ func TestStopRequestNeedsTheNewestSignedLease(t *testing.T) {
 	require.NoError(t, activation.Lease.Sign(h.replica))
 	assert.Equal(t, http.StatusConflict, httpapi.GetStatus(h.postRequest(h.ca, api.PathSigningKey, activation)))
 }
+
+func TestFallbackReadmitsNoRouteThatWasRejectedForARevokedKey(t *testing.T) {
+	h := newHarness(t, 2*time.Second)
+	upstream, signed, _ := h.startFabric()
+	newKey, revokedPeerKey := newTestKey(t, originASN), newTestKey(t, upstreamASN)
+	h.publishKeys(h.originKey, revokedPeerKey, h.upstreamKey, h.key)
+	h.publishKeys(h.upstreamKey, h.key)
+	upstream.announceRoutes(0, 3, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(3, 4, revokedPeerKey)
+	h.waitForReceived(api.ReceivedCounts{Invalid: 4})
+	upstream.announceRoutes(4, 5, newKey, h.upstreamKey)
+
+	// The second unsigned session follows one that has withdrawn every route.
+	for sessionCount := 2; sessionCount <= 3; sessionCount++ {
+		upstream.waitForSession(sessionCount)
+		require.Zero(t, readField(upstream, &upstream.session).Remote.BGPsecReceive)
+		asPath := bgp.AppendPrepended(nil, bgp.AppendPrepended(nil, nil, originASN, 1), upstreamASN, 1)
+		upstream.send(upstream.encodeAnnouncements(nil, bgp.Attributes{ASPath: asPath}, makePrefix(0), makePrefix(4), makePrefix(1)))
+		upstream.announceUnsigned(2, 4) // Route 2 has another path, and route 3 had only the peer's own key.
+		upstream.sendEndOfRIB()
+		h.waitForReceived(api.ReceivedCounts{Unsigned: 3, Invalid: 2})
+		signed.waitForRoutes(3, nil)
+		assert.Empty(t, signed.getRoute(0).message+signed.getRoute(1).message)
+		readField(upstream, &upstream.session).Close(&bgp.Notification{Code: bgp.CodeCease})
+		signed.waitForRoutes(0, nil)
+	}
+}

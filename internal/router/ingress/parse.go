@@ -34,6 +34,7 @@ func (b *batch) addMessage(body []byte, encoding bgp.Encoding) error {
 			path.Flags |= policy.FlagSignedOrigin
 		}
 		b.addEntries(prefixes, b.finishPath(), b.startTime)
+		b.addRevokedKeys(b.entries[len(b.entries)-len(prefixes):], bgp.Family(family))
 		b.signatures = append(b.signatures, b.parsedPath.Signatures...)
 	}
 	return nil
