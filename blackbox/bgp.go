@@ -22,6 +22,8 @@ const (
 
 	attributeOrigin, attributeASPath, attributeNextHop, attributeReach, attributeUnreach, attributeBGPsecPath = 1, 2, 3, 14, 15, 33
 
+	attributeLargeCommunities = 32 // RFC 8092
+
 	flagOptional, flagTransitive, flagExtendedLength = 0x80, 0x40, 0x10
 
 	capabilityMultiprotocol, capabilityBGPsec, capabilityGracefulRestart, capabilityFourByteASN = 1, 7, 64, 65
@@ -168,6 +170,8 @@ func decodeUpdate(body cursor, template update) (updates []update) {
 					announcement.ASPath = append(announcement.ASPath, uint32(value.readInteger(4)))
 				}
 			}
+		case attributeLargeCommunities:
+			announcement.LargeCommunities = hex.EncodeToString(value)
 		case attributeReach:
 			afi := value.readInteger(3) >> 8
 			value.readBytes(value.readInteger(1) + 1)

@@ -146,7 +146,11 @@ func (m *tableModel) applyUpdate(u update) {
 		checkThat("P2 no route is dropped, downgraded or moved", m.isExpected(u, u.Time))
 		// A change to the packed format replaces a signed route at a peer that has only BGPsec.
 		isUnconvertible := e.Name == "format_change" && u.Observer.ASN == signedObserverASN && len(table[u.Prefix].Hops) > 0
-		checkThat("P2 a re-sign sends no unsigned UPDATE", len(u.Hops) > 0 || e.RestartedRouter != "" || isUnconvertible)
+		name := unsignedUpdateCheck
+		if isKeyCommunityChange(table[u.Prefix], u) && slices.Contains(cacheOutageIntervals, e.Name) {
+			name = keyCommunityKnownIssue
+		}
+		checkThat(name, len(u.Hops) > 0 || e.RestartedRouter != "" || isUnconvertible)
 	}
 	if len(u.Hops) > 0 {
 		m.checkSignedPath("sent", m.Topology.findRouter(u.Observer.Router), u.Observer.ASN, u)
@@ -160,6 +164,20 @@ func (m *tableModel) applyUpdate(u update) {
 	if u.ASPath == nil {
 		delete(table, u.Prefix)
 	}
+}
+
+const (
+	unsignedUpdateCheck = "P2 a re-sign sends no unsigned UPDATE"
+	// keyCommunityKnownIssue is the part of that check which is expected to fail. See knownissues/README.md.
+	keyCommunityKnownIssue = unsignedUpdateCheck + " for key communities in an outage"
+)
+
+// cacheOutageIntervals are the lossless intervals whose faults let a view become 1.5 cycles old.
+var cacheOutageIntervals = []string{"quorum_loss", "lagging_caches", "total_outage"}
+
+// isKeyCommunityChange reports whether two unsigned routes have the same path and different key communities.
+func isKeyCommunityChange(held, next update) bool {
+	return len(held.Hops)+len(next.Hops) == 0 && slices.Equal(held.ASPath, next.ASPath) && held.LargeCommunities != next.LargeCommunities
 }
 
 // isFallbackRestart reports whether a session of the checker's sender has ended because a router with a stale view

@@ -39,6 +39,12 @@ var corruptions = map[string]func(*record){
 			return len(u.Hops) > 0 && r.Topology.Origins[u.Prefix] != 0 && r.findInterval(u.Time).Name == "minority_replicas"
 		})].Hops = nil
 	},
+	unsignedUpdateCheck: func(r *record) {
+		index := slices.IndexFunc(r.Updates, func(u update) bool {
+			return u.LargeCommunities != "" && r.Topology.Origins[u.Prefix] != 0 && r.findInterval(u.Time).Name == "quorum_loss"
+		})
+		r.Updates = slices.Insert(slices.Clone(r.Updates), index, r.Updates[index])
+	},
 	"P3 reads are linearizable in one session": func(r *record) {
 		r.Reads = slices.Clone(r.Reads)
 		r.Reads[len(r.Reads)-1].Serial--

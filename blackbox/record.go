@@ -103,6 +103,8 @@ type update struct {
 	Prefix   netip.Prefix
 	ASPath   []uint32
 	Hops     []hop
+	// LargeCommunities is the attribute's value in hexadecimal. The labs have only key communities.
+	LargeCommunities string
 	// Set is nil unless the route is packed.
 	Set *prefixSet
 }

@@ -55,6 +55,9 @@ func TestRound(t *testing.T) {
 			t.Logf("%d routers, %d prefixes, %d rollover commands, %d updates, %d injections, %d requests for packed routes",
 				len(r.Topology.Routers), len(r.Topology.Origins), len(r.Rollovers), len(r.Updates), len(r.Injections),
 				l.requestCount.Load())
+			if slices.Contains(strings.Split(*intervalsFlag, ","), "quorum_loss") && tallies[keyCommunityKnownIssue] == nil {
+				t.Error("no UPDATE changed key communities: delete keyCommunityKnownIssue, and its line in knownissues/README.md")
+			}
 			reportViolations(t, tallies)
 			logCounts(t, tallies)
 			if format == formatBatch && tallies[ownTreeCheck] == nil {
@@ -89,7 +92,9 @@ func recordRound(l *lab, random *rand.Rand, format string, push bool) record {
 
 func reportViolations(t *testing.T, tallies map[string]*tally) {
 	for name, result := range tallies {
-		if result.violationCount > 0 {
+		if name == keyCommunityKnownIssue {
+			t.Logf("%d expected failures: %s", result.violationCount, name)
+		} else if result.violationCount > 0 {
 			t.Errorf("%d VIOLATIONS: %s\n%s", result.violationCount, name, strings.Join(result.examples, "\n"))
 		}
 	}

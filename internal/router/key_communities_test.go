@@ -132,3 +132,29 @@ func TestRouterThatDoesNotSignPassesOnKeyCommunitiesUnderAFreshView(t *testing.T
 	upstream.announceWithKeyCommunity(0, h.originKey)
 	legacy.waitForKeyCommunities(0, h.originKey)
 }
+
+func TestKeyCommunitiesRepeatNoUnchangedRoute(t *testing.T) {
+	h := newHarness(t, 2*time.Second)
+	upstream, signed, legacy := h.startFabric()
+	peers := []*testPeer{signed, legacy}
+	upstream.announceWithKeyCommunity(0, h.originKey)
+	upstream.announceWithKeyCommunity(1, h.originKey)
+	updateNumbers := map[*testPeer]int{}
+	for _, peer := range peers {
+		peer.waitForKeyCommunities(1, h.originKey)
+	}
+	upstream.announceUnsigned(0, 1)
+	for _, peer := range peers {
+		peer.waitForKeyCommunities(0)
+		updateNumbers[peer] = readField(peer, &peer.updateCount)
+	}
+	waitForValue(t, "routes with key communities", 0, func() int {
+		h.publishKeys(h.originKey, h.upstreamKey, h.key)
+		return legacy.countRoutesWithPathKeys() + signed.countRoutesWithPathKeys()
+	})
+	for _, peer := range peers {
+		peer.mutex.Lock()
+		assert.LessOrEqual(t, peer.updateNumbers[makePrefix(0)], updateNumbers[peer])
+		peer.mutex.Unlock()
+	}
+}

@@ -169,9 +169,10 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 		return
 	}
 	b.write.words = append(b.write.words, word.setWord)
-	needsUpdate := word.changed | word.otherFormat | s.sentUnsigned.GetWord(word.index) | ^s.queue.advertised.GetWord(word.index)
+	needsUpdate := word.changed | word.otherFormat | word.keyCommunities | s.sentUnsigned.GetWord(word.index) |
+		^s.queue.advertised.GetWord(word.index)
 	// A re-sign changes nothing for a peer that gets the route unsigned, unless the new format is the cause of that,
-	// or the route has path keys.
+	// or the route's path keys change.
 	needsUnsigned := word.changed | word.otherFormat&^s.sentUnsigned.GetWord(word.index)
 	b.size += bits.OnesCount64(word.mask)
 	for mask := word.mask; mask != 0; mask &= mask - 1 {
@@ -194,7 +195,7 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 			}
 		}
 		canBeSigned := s.canBeSigned(key) && (key.format != formatPacked || s.sendsPacked)
-		if needsUnsigned&bit == 0 && !canBeSigned && !s.sendsPathKeys {
+		if needsUnsigned&bit == 0 && !canBeSigned && !s.changesPathKeys(tx, index, key.path, word.resigned&bit != 0) {
 			// The format may have become the cause since the route was sent unsigned.
 			if s.canBeSigned(key) && s.sentUnsigned.Contains(index) {
 				s.unconvertible.Add(index)
@@ -270,6 +271,7 @@ func (b *batch) extendRun(key runKey) {
 
 func (b *batch) addWithdrawal(index rib.Index, prefix bgp.Prefix) {
 	b.sender.setSentForm(index, false, false)
+	b.sender.setSentPathKeys(index, false)
 	// The router's own default route has replaced the table's.
 	if b.sender.queue.advertised.Remove(index) && (prefix.Bits > 0 || !b.export.OriginatesDefault()) {
 		b.withdrawn = append(b.withdrawn, prefix)
@@ -412,9 +414,7 @@ func (b *batch) addAnnouncement(tx *rib.ReadTx, routePosition uint16, groupPosit
 		s.queue.advertised.Add(route.index)
 	}
 	b.write.routeCount++
-	if b.sendsPathKeys && !target.isSigned && len(target.Hops)+len(target.PathKeys) > 0 {
-		s.sentPathKeys.Add(route.index)
-	}
+	s.setSentPathKeys(route.index, b.sendsPathKeys && !target.isSigned && len(target.Hops)+len(target.PathKeys) > 0)
 	isUnsigned := target.canBeSigned && !target.isSigned
 	s.setSentForm(route.index, isUnsigned, isUnsigned && s.lacksFormat(target.format))
 	switch {

@@ -9,7 +9,7 @@ const (
 	// laneUrgent holds ordinary changes, and laneBulk table transfers and changes to many routes.
 	laneUrgent lane = iota
 	laneBulk
-	// laneKeyCommunities holds the routes that changed only in key communities. No withdrawal must wait for a whole table of them.
+	// laneKeyCommunities holds the routes that may gain or lose key communities. No withdrawal must wait for a whole table of them.
 	laneKeyCommunities
 	// laneResigns holds the routes that changed only in signatures.
 	laneResigns
@@ -50,6 +50,8 @@ type dequeuedWord struct {
 	changed uint64
 	// otherFormat holds those that the peer does not have in today's signature format and prefix set.
 	otherFormat uint64
+	// keyCommunities holds those that were in laneKeyCommunities.
+	keyCommunities uint64
 }
 
 // outputQueue is a session's Adj-RIB-Out and the work on it, as sets of prefixes. It reads no table,
@@ -307,14 +309,14 @@ func (q *outputQueue) dequeue(word setWord, relevant uint64) dequeuedWord {
 	q.awaitedChanges.RemoveWord(index, mask)
 	q.measuredChanges.RemoveWord(index, mask)
 	q.unwritten.AddWord(index, mask&relevant)
-	changed := q.lanes[laneUrgent].RemoveWord(index, mask) | q.lanes[laneBulk].RemoveWord(index, mask) |
-		q.lanes[laneKeyCommunities].RemoveWord(index, mask)
+	changed := q.lanes[laneUrgent].RemoveWord(index, mask) | q.lanes[laneBulk].RemoveWord(index, mask)
 	resigned := q.resigned.RemoveWord(index, mask)
 	resignedRepeatedly := q.resignedRepeatedly.RemoveWord(index, mask)
 	return dequeuedWord{
-		resignWord:  resignWord{setWord{index, mask & relevant}, resigned, resignedRepeatedly},
-		changed:     changed | q.uncompared.RemoveWord(index, mask),
-		otherFormat: q.otherFormat.RemoveWord(index, mask),
+		resignWord:     resignWord{setWord{index, mask & relevant}, resigned, resignedRepeatedly},
+		changed:        changed | q.uncompared.RemoveWord(index, mask),
+		otherFormat:    q.otherFormat.RemoveWord(index, mask),
+		keyCommunities: q.lanes[laneKeyCommunities].RemoveWord(index, mask),
 	}
 }
 

@@ -37,9 +37,12 @@ func (s *Sender) SetViewOutdated(isOutdated bool) {
 	s.changeQueues(func(*rib.ReadTx) {
 		if s.sendsPathKeys != isOutdated {
 			s.sendsPathKeys = isOutdated
-			// The table does not show these: a route may have lost its keys in a re-sign that is still queued.
-			queued.AddIntersection(&s.sentPathKeys, s.queue.advertised)
-			s.sentPathKeys, hasRoutes = rib.Set{}, s.queue.advertised.Len() > 0
+			hasRoutes = s.queue.advertised.Len() > 0
+			if isOutdated { // The peer still has these from the last outage, and their re-signs since were not queued.
+				s.queue.addBulkChanges(&s.sentPathKeys)
+			} else {
+				queued.AddSet(&s.sentPathKeys)
+			}
 		}
 	})
 	if !hasRoutes || !isOutdated {
@@ -59,6 +62,20 @@ func (s *Sender) SetViewOutdated(isOutdated bool) {
 		unsigned.AddSet(&s.external.old)
 		queued.AddIntersection(&unsigned, s.queue.advertised)
 	})
+}
+
+// changesPathKeys reports whether the unsigned form of path, which is 0 for no route, has other path keys than the peer was last sent.
+func (s *Sender) changesPathKeys(tx *rib.ReadTx, index rib.Index, path rib.PathID, isResigned bool) bool {
+	hasKeys := s.sendsPathKeys && path != 0 && tx.CountKeys(path) > 0
+	return hasKeys != s.sentPathKeys.Contains(index) || hasKeys && isResigned
+}
+
+func (s *Sender) setSentPathKeys(index rib.Index, hasKeys bool) {
+	if hasKeys {
+		s.sentPathKeys.Add(index)
+	} else if s.sentPathKeys.Len() > 0 {
+		s.sentPathKeys.Remove(index)
+	}
 }
 
 // encodePathKeys returns the path keys of a group that is sent unsigned. They are valid until the next call.

@@ -60,7 +60,7 @@ type Sender struct {
 	// rejectedKeys are those of SetRejectedKeys, and sendsPathKeys follows SetViewOutdated.
 	rejectedKeys  rib.KeySet
 	sendsPathKeys bool
-	// sentPathKeys holds the prefixes that were announced with path keys since sendsPathKeys was set.
+	// sentPathKeys holds the prefixes that were last announced with path keys.
 	sentPathKeys rib.Set
 	retiredSKIs  []model.SKI
 	requested    requests
