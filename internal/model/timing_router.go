@@ -63,5 +63,11 @@ func (c Cycle) DrainProgressInterval() time.Duration {
 
 // RetiredKeyTimeout is how long after a scheduled revocation routes under the key may stay in use.
 // The rest of FreshnessLimit is for the withdrawals to propagate, or for a legacy peer to drop the routes of a router that fails
-// just before. See MaxHoldTime, and journal/bugs/skipped-router-drops-routes-on-return.md for why it is the same at every router.
+// just before. See ComputeEarlyWithdrawal, and journal/bugs/skipped-router-drops-routes-on-return.md for why it is the same everywhere.
 func (c Cycle) RetiredKeyTimeout() time.Duration { return c.FreshnessLimit() * 3 / 4 }
+
+// ComputeEarlyWithdrawal returns by how much RetiredKeyTimeout is too long for a legacy peer that keeps a failed router's routes for
+// retentionTime. It leaves a margin of 0.05 cycle for the withdrawal, and is zero for the default timers and cycle.
+func (c Cycle) ComputeEarlyWithdrawal(retentionTime time.Duration) time.Duration {
+	return max(c.RetiredKeyTimeout()+retentionTime+time.Duration(c)/20-c.FreshnessLimit(), 0)
+}

@@ -146,6 +146,9 @@ func Run(ctx context.Context, configPath string) error {
 	if loaded.BGPsec {
 		tasks = append(tasks, r.sendReports, r.answerProbes, r.runFallback, r.refreshStalledPeers)
 	}
+	if leadTime := loaded.computeEarlyWithdrawal(); leadTime > 0 {
+		tasks = append(tasks, func(ctx context.Context) error { return r.followExpiringKeys(ctx, leadTime) })
+	}
 	return process.Run(ctx, tasks...)
 }
 

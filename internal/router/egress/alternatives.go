@@ -93,7 +93,7 @@ func (b *batch) appendSignatures(tx *rib.ReadTx, position uint16) []p256.Signatu
 func (s *Sender) selectAlternative(tx *rib.ReadTx, export *policy.Export, index rib.Index, evaluated *evaluatedRoute) rib.Route {
 	prefix, attributes := tx.GetPrefix(index), &evaluated.attributes
 	return tx.GetBestMatching(index, func(route rib.Route) bool {
-		if route.Source == s.source || !route.State.IsUsable() {
+		if route.Source == s.source || !route.State.IsUsable() || s.isWithheld(tx, route.Path) {
 			return false
 		}
 		tx.LoadAccepted(route.Path, attributes)

@@ -206,7 +206,7 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 			b.addWithdrawal(index, prefix)
 			continue
 		}
-		if isFromPeer {
+		if isFromPeer || s.isWithheld(tx, key.path) {
 			b.refuseRoute(tx, index, prefix)
 			continue
 		}

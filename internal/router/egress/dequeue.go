@@ -67,8 +67,12 @@ func (s *Sender) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk bool)
 	for position := range changes {
 		change := &changes[position]
 		word := setWord{change.WordIndex, change.Mask}
+		isResign := change.Kind.IsResign() || change.Kind == rib.ChangeAlternativeSignatures
+		if isResign && s.mayWithholdRoutes() {
+			queue.addChanges(selected, setWord{word.index, word.mask & (s.alternatives.GetWord(word.index) | ^queue.advertised.GetWord(word.index))})
+		}
 		switch {
-		case (change.Kind.IsResign() || change.Kind == rib.ChangeAlternativeSignatures) && !s.SendsBGPsec() && !s.sendsPathKeys:
+		case isResign && !s.SendsBGPsec() && !s.sendsPathKeys:
 			continue // A re-signing storm ends at the island's edge.
 		case change.Kind == rib.ChangeSignatures:
 			queue.addReceivedResigns(setWord{word.index, word.mask &^ s.alternatives.GetWord(word.index)})

@@ -78,6 +78,8 @@ type Pipeline struct {
 	ruleChanges  ruleChanges
 	// advertisedBlocks holds the parts of the Adj-RIB-Out that many senders have in common.
 	advertisedBlocks rib.BlockCache
+	// expiringKeys are those of SetExpiringKeys.
+	expiringKeys rib.KeySet
 	// emergencyASNs lists the networks whose emergency rollover is draining.
 	emergencyASNs []uint32
 	// pauseTimer is set while only the re-signs of emergencies are sent.
