@@ -263,6 +263,7 @@ func TestKeyCommunitiesShareTheBatchesWithOtherBulkChanges(t *testing.T) {
 	require.Equal(t, 10, queue.countSendable(resignOrder{isPaused: true}))
 	queue.addChanges(laneBulk, getIndexWord(9))
 	require.Equal(t, map[lane]int{laneKeyCommunities: 1, laneBulk: resignShare - 1}, countBatches())
-	require.EqualValues(t, 1<<10-1, queue.dequeue(setWord{0, 1<<10 - 1}, math.MaxUint64).changed)
+	dequeued := queue.dequeue(setWord{0, 1<<10 - 1}, math.MaxUint64)
+	require.Equal(t, []uint64{1 << 9, 1<<10 - 1}, []uint64{dequeued.changed, dequeued.keyCommunities})
 	require.Zero(t, queue.countBulk())
 }
