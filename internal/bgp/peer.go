@@ -185,6 +185,8 @@ func (p *Peer) getSessionTimes() (startedAt, endedAt time.Time) {
 		return time.Time{}, p.previousEndedAt
 	case p.session.Err() != nil:
 		return time.Time{}, p.session.closedAt
+	case isClosedByPeer(p.session.socket): // The reader is busy, or has been paused.
+		return time.Time{}, time.Now()
 	}
 	return p.session.startedAt, p.previousEndedAt
 }

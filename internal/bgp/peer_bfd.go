@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/bgp/bfd"
 )
 
@@ -97,7 +98,7 @@ func (p *Peer) isBFDOverdue() bool {
 // isCausedByRestart reports whether the peer's BFD shares fate with its control plane and stopped
 // together with an earlier BGP session. That says nothing about forwarding (RFC 5882 section 4.3.2).
 func (m *bfdMonitor) isCausedByRestart(change bfd.Change) bool {
-	lastUpAt := time.Now().Add(-change.SinceLastUp)
+	lastUpAt := time.Now().Add(change.LastUpAt - clock.Now())
 	startedAt, endedAt := m.peer.getSessionTimes()
 	wasUpInOpenSession := !startedAt.IsZero() && lastUpAt.After(startedAt)
 	return !change.IsControlPlaneIndependent && !wasUpInOpenSession && lastUpAt.Before(endedAt.Add(maxBFDShutdownLag))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/bgp/bfd"
 )
@@ -201,6 +202,22 @@ func TestBFDOutlastsTheSessionsOfAClosedSpeaker(t *testing.T) {
 	go speakers[0].Close()
 	require.Eventually(t, func() bool { return !isUp() }, testTimeout, time.Millisecond)
 	require.GreaterOrEqual(t, time.Since(closedAt), bfd.ShutdownDelay)
+}
+
+func TestBFDFailureThatIsReadLateBelongsToThePeersRestart(t *testing.T) {
+	t.Parallel()
+	connection, session := newRawPeer(t, PeerConfig{HoldTime: time.Hour}, fullCapabilities).establishSession(t)
+	monitor := bfdMonitor{peer: &Peer{session: session}}
+	time.Sleep(time.Millisecond)
+	failure := bfd.Change{LastUpAt: clock.Now()}
+	require.False(t, monitor.isCausedByRestart(failure))
+
+	require.NoError(t, connection.Close())
+	require.Eventually(t, func() bool { return monitor.isCausedByRestart(failure) }, testTimeout, time.Millisecond, "before the reader's EOF")
+	session.Close(errClosedByPeer)
+	time.Sleep(2 * maxBFDShutdownLag)
+	require.True(t, monitor.isCausedByRestart(failure))
+	require.False(t, monitor.isCausedByRestart(bfd.Change{LastUpAt: clock.Now()}))
 }
 
 // acceptDial adds a peer of AS 64501 with config, and returns a function that answers the speaker's next connection with open.

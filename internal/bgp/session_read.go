@@ -52,6 +52,8 @@ type sessionInput struct {
 	// closeReason is a fatal message that follows the returned batch.
 	closeReason   error
 	lastMessageAt time.Time
+	// holdExtension is zero unless the hold timer has expired once since lastMessageAt.
+	holdExtension time.Duration
 	// markerCount is the number of markers in the returned batch.
 	markerCount int
 
@@ -102,7 +104,7 @@ func (s *Session) fillBuffer() error {
 			return err
 		}
 		// The deadline is advanced only when it passes, not for each message.
-		if s.HoldTime == 0 || time.Since(input.lastMessageAt) < s.HoldTime {
+		if s.HoldTime == 0 || time.Since(input.lastMessageAt) < s.HoldTime+input.holdExtension {
 			s.setHoldDeadline()
 			continue
 		}
@@ -115,6 +117,11 @@ func (s *Session) fillBuffer() error {
 		if hasRead {
 			return input.readErr
 		}
+		// A pause of the host may have stopped the peer or the delivery of its packets too, so it gets as long again to resume.
+		if delay := time.Since(input.lastMessageAt) - s.HoldTime; input.holdExtension == 0 && delay > 0 {
+			input.holdExtension = delay + min(delay, s.HoldTime/3)
+			continue
+		}
 		return newNotification(CodeHoldTimerExpired, 0, "no message for %v", s.HoldTime)
 	}
 	return s.Err()
@@ -123,7 +130,7 @@ func (s *Session) fillBuffer() error {
 func (s *Session) setHoldDeadline() {
 	if s.HoldTime > 0 {
 		// This fails only on a closed connection, which the next read reports.
-		_ = s.connection.SetReadDeadline(s.input.lastMessageAt.Add(s.HoldTime))
+		_ = s.connection.SetReadDeadline(s.input.lastMessageAt.Add(s.HoldTime + s.input.holdExtension))
 	}
 }
 
@@ -206,7 +213,7 @@ func (s *Session) splitBuffer() error {
 			return err
 		}
 		input.start += length
-		input.lastMessageAt = now
+		input.lastMessageAt, input.holdExtension = now, 0
 		switch message.Type {
 		case TypeUpdate:
 			buffer.messages = append(buffer.messages, message)

@@ -23,7 +23,6 @@ var (
 		Features:        FeatureExportClass | FeatureMissingKeys,
 		GracefulRestart: true, RestartTime: 120 * time.Second, RestartFamilies: bothFamilies,
 	}
-	keepaliveMessage = AppendMessage(nil, TypeKeepalive, nil)
 )
 
 // testHandler passes each session to the test and keeps it open.
@@ -299,6 +298,18 @@ func TestHoldTimerIgnoresBusyReader(t *testing.T) {
 	time.AfterFunc(minHoldTime+time.Second, func() { _ = sender.Write(AppendEndOfRIB(nil, IPv4)) })
 	time.Sleep(minHoldTime + 500*time.Millisecond)
 	_, err := receiver.ReadMessages()
+	require.NoError(t, err)
+}
+
+func TestHoldTimerWaitsForAPeerThatWasPausedWithTheProcess(t *testing.T) {
+	t.Parallel()
+	const holdTime = time.Hour
+	connection, session := newRawPeer(t, PeerConfig{HoldTime: holdTime}, Capabilities{}).establishSession(t)
+	require.Equal(t, holdTime, session.HoldTime)
+	session.input.lastMessageAt = time.Now().Add(-holdTime - 10*time.Minute)
+	session.setHoldDeadline()
+	time.AfterFunc(100*time.Millisecond, func() { _, _ = connection.Write(AppendEndOfRIB(nil, IPv4)) })
+	_, err := session.ReadMessages()
 	require.NoError(t, err)
 }
 

@@ -24,6 +24,9 @@ const (
 	minKeepaliveInterval = time.Second
 )
 
+// keepaliveMessage needs no allocation, which can wait for the garbage collector.
+var keepaliveMessage = AppendMessage(nil, TypeKeepalive, nil)
+
 // sessionOutput is the write side of a session.
 type sessionOutput struct {
 	// writeMutex serializes socket writes and guards the fields below it. It
@@ -244,11 +247,11 @@ func (s *Session) runControlWriter() {
 		select {
 		case <-keepalives:
 			scheduleKeepalive(time.Now())
-			s.writeControl(AppendMessage(nil, TypeKeepalive, nil))
+			s.writeControl(keepaliveMessage)
 		case done := <-s.output.keepaliveRequests:
 			if s.HoldTime > 0 && time.Since(keepaliveAt) >= minKeepaliveInterval {
 				scheduleKeepalive(time.Now())
-				s.writeControl(AppendMessage(nil, TypeKeepalive, nil))
+				s.writeControl(keepaliveMessage)
 			}
 			s.output.stateMutex.Lock()
 			s.output.dataEnd = max(s.output.dataEnd, s.output.startedBytes)

@@ -82,7 +82,7 @@ type restartDeferral struct {
 	// routeCount and unsignedCount are maxima since the last change of sessions, and sessionCount since the start.
 	routeCount, unsignedCount, sessionCount int
 	previous                                awaitedTables
-	progressAt                              time.Duration
+	progressAt, polledAt                    time.Duration
 	// round is the one that the router may announce once it advertises, or 0.
 	round uint32
 	// earlyLinks holds the sessions that get End-of-RIB before the table is complete.
@@ -112,6 +112,13 @@ func (d *restartDeferral) recordProgress(awaited awaitedTables, elapsed time.Dur
 		}
 	}
 	d.previous = awaited
+}
+
+// applyPoll is advance for a caller that polls. A delay of the poll is no idle time, because the router may not have read its sockets.
+func (d *restartDeferral) applyPoll(awaited awaitedTables, elapsed time.Duration) (mayAdvertise, isComplete bool) {
+	d.progressAt += max(elapsed-d.polledAt-2*deferralPollInterval, 0)
+	d.polledAt = elapsed
+	return d.advance(awaited, elapsed)
 }
 
 func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) (mayAdvertise, isComplete bool) {
@@ -290,6 +297,7 @@ func (r *router) deferAdvertising(ctx context.Context) {
 // runDeferral opens gates, at once unless awaitsTables. It polls, and also checks at each signal of changed, which may be nil.
 func (r *router) runDeferral(ctx context.Context, start time.Duration, awaitsTables bool, gates *endOfRIBGates, changed <-chan struct{}) {
 	deferral := newRestartDeferral(r.config.ConnectRetry.Duration(), r.config.RestartTime.Duration(), time.Duration(r.cycle))
+	deferral.polledAt = clock.Now() - start
 	if r.config.BGPsec {
 		deferral.legacyLimit = model.ComputeDeferralLimit(r.cycle.FreshnessLimit(), r.config.HoldTime.Duration(), r.config.RestartTime.Duration())
 	}
@@ -301,7 +309,7 @@ func (r *router) runDeferral(ctx context.Context, start time.Duration, awaitsTab
 		openedCount := len(deferral.earlyLinks)
 		mayAdvertise, isComplete := true, true
 		if awaitsTables {
-			mayAdvertise, isComplete = deferral.advance(r.readAwaitedTables(), clock.Now()-start)
+			mayAdvertise, isComplete = deferral.applyPoll(r.readAwaitedTables(), clock.Now()-start)
 		}
 		startsAdvertising := mayAdvertise && !isClosed(r.advertising)
 		startsUnblocking := len(deferral.earlyLinks) > openedCount
@@ -356,7 +364,7 @@ func (r *router) waitForKernelCleanup(ctx context.Context) bool {
 	for start := clock.Now(); clock.Sleep(ctx, deferralPollInterval); {
 		awaited := r.readAwaitedTables()
 		elapsed := clock.Now() - start
-		_, isComplete := deferral.advance(awaited, elapsed)
+		_, isComplete := deferral.applyPoll(awaited, elapsed)
 		if isComplete && elapsed >= deferral.stallTimeout {
 			return true
 		}

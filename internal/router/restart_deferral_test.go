@@ -374,3 +374,20 @@ func TestEndOfRIBFollowsEveryTableThatStartsWithinTheRetention(t *testing.T) {
 		require.True(t, isComplete, "seed %d", seed)
 	}
 }
+
+func TestPauseOfTheRouterIsNoIdleTimeOfItsPeers(t *testing.T) {
+	for _, awaited := range []awaitedTables{{unterminatedCount: 1, sessionCount: 1}, {sendingCount: 1, sessionCount: 1}} {
+		deferral := newRestartDeferral(5*time.Second, 2*time.Minute, 10*time.Minute)
+		isCompleteAt := func(elapsed time.Duration) bool {
+			_, isComplete := deferral.applyPoll(awaited, elapsed)
+			return isComplete
+		}
+		const resumedAt = 70 * time.Second
+		require.False(t, isCompleteAt(0) || isCompleteAt(resumedAt))
+		elapsed := resumedAt
+		for !isCompleteAt(elapsed) {
+			elapsed += deferralPollInterval
+		}
+		assert.InDelta(t, []float64{60, 10}[awaited.unterminatedCount], (elapsed - resumedAt).Seconds(), 1)
+	}
+}

@@ -142,6 +142,21 @@ func TestRetentionLastsWhileAPathsealPeerWithholdsEndOfRIB(t *testing.T) {
 	legacy.waitForRoutes(0, nil)
 }
 
+func TestRetentionLastsWhileARestartedStandardPeerDefersItsTable(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.config.RestartTime = config.Duration(time.Second)
+	h.editCapabilities = func(capabilities *bgp.Capabilities) { capabilities.Restarting = true }
+	upstream, _, legacy := h.startFabric()
+	upstream.announceUnsigned(0, retainedRouteCount)
+	legacy.waitForRoutes(retainedRouteCount, nil)
+	readField(upstream, &upstream.session).Close(nil)
+	upstream.waitForSession(2)
+	time.Sleep(5 * h.config.RestartTime.Duration() / 2)
+	require.Equal(t, retainedRouteCount, h.getStatus().Routes.Best.Unsigned)
+	upstream.announceUnsigned(0, 1) // The table then stalls.
+	legacy.waitForRoutes(1, nil)
+}
+
 func TestRestartsOfAPathsealPeerExtendNoRetentionBeyondTwoCycles(t *testing.T) {
 	h := newHarness(t, 4*time.Second)
 	h.peerFeatures = bgp.FeatureExportClass

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 type endpoint struct {
 	machine          *machine
 	sender, receiver *socket
+	// stepDueAt is when the next step would start if the process had run without a pause since the last one started.
+	stepDueAt time.Time
 }
 
 func openEndpoint(config Config) (*endpoint, error) {
@@ -34,19 +38,20 @@ func openEndpoint(config Config) (*endpoint, error) {
 		return nil, err
 	}
 	discriminator := 1 + rand.Uint32N(math.MaxUint32)
-	return &endpoint{newMachine(config.Interval, cmp.Or(config.Multiplier, defaultMultiplier), discriminator), sender, receiver}, nil
+	machine := newMachine(config.Interval, cmp.Or(config.Multiplier, defaultMultiplier), discriminator)
+	return &endpoint{machine: machine, sender: sender, receiver: receiver}, nil
 }
 
 // exchangePackets calls reportChange for each new state and failure, until the receiver is closed.
 // It then sends AdminDown, so that the peer sees no failure.
 func (e *endpoint) exchangePackets(reportChange func(event)) {
-	for isOpen := true; isOpen; isOpen = e.receiver.waitUntilReadable(e.machine.getNextDeadline(time.Now().Add(MaxInterval))) {
+	for isOpen := true; isOpen; isOpen = e.waitForStep() {
 		previous := e.machine.state
 		failure := e.runStep()
 		if failure != nil {
 			reportChange(event{
 				State: e.machine.state, Failure: failure.Error(),
-				SinceLastUp: time.Since(e.machine.lastUpAt), IsControlPlaneIndependent: e.machine.isRemoteIndependent,
+				LastUpAt: clock.Now() - time.Since(e.machine.lastUpAt), IsControlPlaneIndependent: e.machine.isRemoteIndependent,
 			})
 		} else if e.machine.state != previous {
 			reportChange(event{State: e.machine.state})
@@ -62,10 +67,21 @@ func (e *endpoint) exchangePackets(reportChange func(event)) {
 	e.sender.close()
 }
 
-// runStep evaluates the detection time as of before it read the socket, so a pause of this
-// process cannot expire it.
+// waitForStep returns false once the receiver is closed.
+func (e *endpoint) waitForStep() bool {
+	now := time.Now()
+	deadline := e.machine.getNextDeadline(now.Add(MaxInterval))
+	e.stepDueAt = e.stepDueAt.Add(max(deadline.Sub(now), 0))
+	return e.receiver.waitUntilReadable(deadline)
+}
+
+// runStep evaluates the detection time as of before it read the socket, and counts only the time for which the process has waited.
 func (e *endpoint) runStep() (failure error) {
 	startedAt := time.Now()
+	if !e.stepDueAt.IsZero() {
+		e.machine.excludePause(startedAt.Sub(e.stepDueAt), startedAt)
+	}
+	e.stepDueAt = startedAt
 	for range maxDatagramsPerStep {
 		data, ttl, ok := e.receiver.receiveDatagram()
 		if !ok {

@@ -81,6 +81,12 @@ func (m *machine) getDetectionDeadline() time.Time {
 	return m.lastReceivedAt.Add(time.Duration(m.remote.multiplier) * max(m.interval, m.remote.transmitInterval))
 }
 
+// excludePause keeps a pause of the process that ended at now out of the detection time. A pause of the host also stops
+// the delivery of packets, and a peer on the same host.
+func (m *machine) excludePause(pause time.Duration, now time.Time) {
+	m.lastReceivedAt = m.lastReceivedAt.Add(max(min(pause, now.Sub(m.lastReceivedAt)), 0))
+}
+
 // checkDetectionTime applies section 6.8.4, and returns the failure of a session that was up.
 func (m *machine) checkDetectionTime(now time.Time) (failure error) {
 	if m.remote.myDiscriminator == 0 || now.Before(m.getDetectionDeadline()) {

@@ -44,9 +44,9 @@ type Change struct {
 	State State
 	// Failure is the cause if the session was up and the path has failed.
 	Failure error
-	// With a Failure, SinceLastUp is the age of the last packet that kept the session up, and
+	// With a Failure, LastUpAt is the clock.Now of the last packet that kept the session up, and
 	// IsControlPlaneIndependent is that packet's C bit.
-	SinceLastUp               time.Duration
+	LastUpAt                  time.Duration
 	IsControlPlaneIndependent bool
 	// LocalError is set if the session could not start or has stopped running. It says nothing
 	// about the path.
@@ -163,7 +163,7 @@ func (w *workerProcess) dispatchEvents(events io.Reader) {
 		if value, isRunning := w.sessions.Load(next.ID); isRunning {
 			value.(*session).handleChange(Change{
 				State: next.State, Failure: parseError(next.Failure), LocalError: parseError(next.StartError),
-				SinceLastUp: next.SinceLastUp, IsControlPlaneIndependent: next.IsControlPlaneIndependent,
+				LastUpAt: next.LastUpAt, IsControlPlaneIndependent: next.IsControlPlaneIndependent,
 			})
 		}
 	}

@@ -133,6 +133,22 @@ func TestEndpointReadsWaitingPacketsBeforeExpiryAndIgnoresRoutedOnes(t *testing.
 	require.ErrorIs(t, runStepAfterPause(), errDetectionTimeExpired)
 }
 
+func TestPauseOfBothWorkersIsNoFailureAndSilenceAfterItIs(t *testing.T) {
+	subject, err := openEndpoint(Config{Local: pickLoopbackAddress(), Remote: pickLoopbackAddress(), Interval: MaxInterval})
+	require.NoError(t, err)
+	defer subject.receiver.close()
+	defer subject.sender.close()
+	pausedAt := time.Now().Add(-time.Hour)
+	require.NoError(t, subject.machine.handlePacket(packet{state: StateInit, multiplier: 3, myDiscriminator: 1}, pausedAt))
+	subject.stepDueAt = pausedAt.Add(MaxInterval)
+	require.NoError(t, subject.runStep())
+	require.Equal(t, StateUp, subject.machine.state)
+
+	// One interval has counted, so two more end the session.
+	subject.machine.lastReceivedAt = subject.machine.lastReceivedAt.Add(-2*MaxInterval - time.Millisecond)
+	require.ErrorIs(t, subject.runStep(), errDetectionTimeExpired)
+}
+
 // BenchmarkBusyProcessors counts the sessions at 3 x 100 ms, of 20, that fail in ten seconds beside
 // goroutines that compute and allocate without yielding.
 func BenchmarkBusyProcessors(b *testing.B) {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // workerName is the argument 0 that makes this executable run as the worker process.
@@ -34,7 +36,7 @@ type event struct {
 	State               State
 	StartError, Failure string
 	// These fields accompany Failure, as in Change.
-	SinceLastUp               time.Duration
+	LastUpAt                  time.Duration
 	IsControlPlaneIndependent bool
 }
 
@@ -44,6 +46,8 @@ func init() {
 		// A signal to the process group is meant for the parent, whose exit closes the pipes.
 		signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM, syscall.SIGPIPE)
 		raisePriority()
+		// Under memory pressure, a page of code would otherwise have to be read from the disk again. This needs CAP_IPC_LOCK.
+		_ = unix.Mlockall(unix.MCL_CURRENT | unix.MCL_ONFAULT)
 		serveRequests(os.Stdin, os.Stdout)
 		os.Exit(0)
 	}

@@ -202,11 +202,12 @@ func (r *Receiver) stopRetentionTimer() {
 
 // setRetentionTimer withdraws the retained routes after timeout, unless the peer has replaced some of them meanwhile, or is a
 // connected Pathseal router. That withholds End-of-RIB only while it awaits tables of its own, which may replace no route for a long time.
+// Any other restarted peer sends no UPDATE while it does so (RFC 4724 section 4.1).
 func (r *Receiver) setRetentionTimer(timeout time.Duration) {
 	if r.retention.timer != nil {
 		r.retention.timer.Stop()
 	}
-	previousCount := r.countRetainedRoutes()
+	previousCount, wasDeferring := r.countRetainedRoutes(), r.GetUpdateCount() == r.retention.initialUpdateCount
 	var timer *time.Timer
 	timer = time.AfterFunc(timeout, func() {
 		r.runPaused(func() {
@@ -214,7 +215,8 @@ func (r *Receiver) setRetentionTimer(timeout time.Duration) {
 				return
 			}
 			extension := min(r.pipeline.options.RestartTime, r.retention.deadline-clock.Now())
-			isAwaitingTables := r.session != nil && isPathseal(r.session) && !r.pipeline.options.IsRelayOnly(r.session)
+			isAwaitingTables := r.session != nil && (isPathseal(r.session) || wasDeferring && r.session.Remote.Restarting) &&
+				!r.pipeline.options.IsRelayOnly(r.session)
 			if count := r.countRetainedRoutes(); count > 0 && (count < previousCount || isAwaitingTables) && extension > 0 {
 				r.setRetentionTimer(extension)
 			} else {
