@@ -19,6 +19,7 @@ const (
 	SubtypeData
 	SubtypeCredit
 	SubtypeClose
+	SubtypeLimit
 )
 
 // With these limits every message fits bgp.MaxMessageLength.
@@ -116,7 +117,7 @@ func parsePath(body []byte) (path Path, rest []byte, err error) {
 	return path, rest, path.Cache.Validate()
 }
 
-// appendStreamMessage appends a message of any subtype but SubtypePaths.
+// appendStreamMessage appends a message of any subtype but SubtypePaths and SubtypeLimit.
 func appendStreamMessage(dst []byte, subtype bgp.ExtensionSubtype, id streamID, payload []byte) []byte {
 	start := len(dst)
 	dst = binary.BigEndian.AppendUint32(bgp.BeginExtension(dst, subtype), uint32(id))

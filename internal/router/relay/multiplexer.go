@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// MaxStreamCount is the largest number of unfinished streams that one side of a session has opened.
+	// MaxStreamCount is the largest number of unfinished streams that one side of a session has opened, until the other raises it.
 	MaxStreamCount = 64
+	// RaisedStreamCount is the limit after Multiplexer.RaiseLimit. Half of it serves 256 routers with two caches each.
+	RaisedStreamCount = 1024
 	// The windows are the bytes that may be sent towards the cache, and away from it, before the receiver has read them.
 	requestWindow  = 32 << 10
 	responseWindow = 256 << 10
@@ -29,12 +31,16 @@ const acceptedBit streamID = 1 << 31
 // ErrStreamClosed is the result of writing to a stream that either side has closed.
 var ErrStreamClosed = errors.New("the relayed stream is closed")
 
-// Multiplexer carries the streams of one session. Its memory is bounded by MaxStreamCount and the windows. The zero value is ready.
+// Multiplexer carries the streams of one session. Its memory is bounded by RaisedStreamCount and the windows. The zero value is ready.
 type Multiplexer struct {
-	// streams holds each stream until both sides have sent its Close, in the order of their next turn.
+	// streams holds each stream until both sides have sent its Close. The one at nextIndex has the next turn.
 	streams     []*Stream
+	nextIndex   int
 	nextID      streamID
 	openedCount int
+	// ownLimit and peerLimit are what each side accepts if that exceeds MaxStreamCount. needsLimit means that ownLimit is unsent.
+	ownLimit, peerLimit int
+	needsLimit          bool
 }
 
 // Stream is a reliable byte stream between a router and its peer.
@@ -55,7 +61,10 @@ type Stream struct {
 }
 
 // CountFreeStreams returns how many more streams OpenStream can open.
-func (m *Multiplexer) CountFreeStreams() int { return MaxStreamCount - m.openedCount }
+func (m *Multiplexer) CountFreeStreams() int { return max(m.peerLimit, MaxStreamCount) - m.openedCount }
+
+// RaiseLimit lets the peer open RaisedStreamCount streams.
+func (m *Multiplexer) RaiseLimit() { m.ownLimit, m.needsLimit = RaisedStreamCount, true }
 
 // OpenStream requires a positive CountFreeStreams, and 1 to MaxHopCount hops.
 func (m *Multiplexer) OpenStream(path Path) *Stream {
@@ -87,11 +96,15 @@ func (m *Multiplexer) findStream(id streamID) *Stream {
 // ReceiveMessage handles a message of any subtype but SubtypePaths, and returns the stream that it opens, if any.
 // After an error the peer has broken the protocol.
 func (m *Multiplexer) ReceiveMessage(subtype bgp.ExtensionSubtype, body []byte) (accepted *Stream, err error) {
-	if subtype > SubtypeClose {
+	if subtype > SubtypeLimit {
 		return nil, nil
 	}
 	if len(body) < 4 {
 		return nil, fmt.Errorf("message of subtype %#x has %d bytes, expected at least 4", subtype, len(body))
+	}
+	if subtype == SubtypeLimit {
+		m.peerLimit = max(m.peerLimit, int(min(binary.BigEndian.Uint32(body), RaisedStreamCount)))
+		return nil, nil
 	}
 	id, payload := streamID(binary.BigEndian.Uint32(body))^acceptedBit, body[4:]
 	if subtype == SubtypeOpen {
@@ -116,8 +129,8 @@ func (m *Multiplexer) acceptStream(id streamID, payload []byte) (*Stream, error)
 		return nil, fmt.Errorf("request for stream %#x has %d trailing bytes", id, len(rest))
 	case id&acceptedBit == 0 || m.findStream(id) != nil:
 		return nil, fmt.Errorf("stream %#x is not the peer's to open", id)
-	case len(m.streams)-m.openedCount == MaxStreamCount:
-		return nil, fmt.Errorf("the peer opened more than %d streams", MaxStreamCount)
+	case len(m.streams)-m.openedCount == max(m.ownLimit, MaxStreamCount):
+		return nil, fmt.Errorf("the peer opened more than %d streams", len(m.streams)-m.openedCount)
 	}
 	return m.addStream(id, path, responseWindow, requestWindow), nil
 }
@@ -145,9 +158,14 @@ func (s *Stream) receivePayload(subtype bgp.ExtensionSubtype, payload []byte) er
 // Streams take turns. The caller repeats it until it appends nothing, and after each other call.
 func (m *Multiplexer) AppendOutput(dst []byte) []byte {
 	limit := len(dst) + maxOutputLength
+	if m.needsLimit {
+		m.needsLimit = false
+		dst = bgp.AppendExtension(dst, SubtypeLimit, binary.BigEndian.AppendUint32(nil, uint32(m.ownLimit)))
+	}
 	for idleCount := 0; idleCount < len(m.streams) && len(dst) < limit; {
-		stream, start := m.streams[0], len(dst)
-		m.streams[copy(m.streams, m.streams[1:])] = stream
+		m.nextIndex %= len(m.streams)
+		stream, start := m.streams[m.nextIndex], len(dst)
+		m.nextIndex++
 		if dst = stream.appendOutput(dst); len(dst) > start {
 			idleCount = 0
 		} else {

@@ -146,6 +146,22 @@ func TestViolationsAreErrors(t *testing.T) {
 	}
 }
 
+func TestRaisedLimitAppliesOnceThePeerHasIt(t *testing.T) {
+	var client, server Multiplexer
+	server.RaiseLimit()
+	require.Equal(t, MaxStreamCount, client.CountFreeStreams())
+	transferOutput(t, &server, &client)
+	require.Equal(t, MaxStreamCount, server.CountFreeStreams())
+	acceptedCount := 0
+	for client.CountFreeStreams() > 0 {
+		client.OpenStream(testPath)
+		acceptedCount += len(transferOutput(t, &client, &server))
+	}
+	require.Equal(t, RaisedStreamCount, acceptedCount)
+	_, err := server.ReceiveMessage(SubtypeOpen, appendPath(binary.BigEndian.AppendUint32(nil, RaisedStreamCount), testPath))
+	require.ErrorContains(t, err, "more than 1024 streams")
+}
+
 func TestLargestAnnouncementFitsOneMessage(t *testing.T) {
 	announcement := Announcement{Position: model.Position{Epoch: 1, Serial: 2}}
 	for range MaxPathCount {

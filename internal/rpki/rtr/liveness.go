@@ -4,7 +4,10 @@ import (
 	"context"
 	"net"
 	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/model"
@@ -36,6 +39,11 @@ type watchdog struct {
 	timer     *time.Timer
 	startedAt time.Time
 	isOverdue bool
+	// dueAt is when timer should fire. hasExcludedPause means that it has been restarted because it fired late.
+	dueAt            time.Time
+	hasExcludedPause bool
+	// socket is that of the latest direct connection, or nil.
+	socket syscall.RawConn
 	// slowWait is the longest recent wait, which ended at slowWaitEndedAt.
 	slowWait        time.Duration
 	slowWaitEndedAt time.Time
@@ -69,11 +77,40 @@ func (w *watchdog) beginWait() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		if w.timer == timer {
-			w.isOverdue = true
-			w.onChange()
+			w.handleTimeout()
 		}
 	})
 	w.timer, w.startedAt = timer, time.Now()
+	w.dueAt, w.hasExcludedPause = w.startedAt.Add(w.computeTimeout()), false
+}
+
+// resetTimer requires w.mutex.
+func (w *watchdog) resetTimer(timeout time.Duration) {
+	w.dueAt = time.Now().Add(max(timeout, 0))
+	w.timer.Reset(timeout)
+}
+
+// handleTimeout does not blame the cache for the router's own delays: a starved router would add a relayed session to its load.
+// It requires w.mutex.
+func (w *watchdog) handleTimeout() {
+	switch delay := time.Since(w.dueAt); {
+	case w.hasUnreadInput():
+		w.resetTimer(w.cycle.OverdueTimeout())
+	case delay > 0 && !w.hasExcludedPause: // The pause may have delayed the router's request, or its part of the handshake.
+		w.hasExcludedPause = true
+		w.resetTimer(min(delay, w.cycle.RefreshTimeout()))
+	default:
+		w.isOverdue = true
+		w.onChange()
+	}
+}
+
+func (w *watchdog) hasUnreadInput() bool {
+	var length uint32
+	if w.socket != nil { // Either call fails only on a closed socket.
+		_ = w.socket.Control(func(descriptor uintptr) { length, _ = host.GetQueueLength(int(descriptor), unix.SIOCINQ) })
+	}
+	return length > 0
 }
 
 func (w *watchdog) endWait() {
@@ -98,7 +135,7 @@ func (c *Client) ForgetSlowAnswers() {
 	defer w.mutex.Unlock()
 	w.slowWait = 0
 	if w.timer != nil && !w.isOverdue {
-		w.timer.Reset(w.computeTimeout() - min(time.Since(w.startedAt), w.cycle.RefreshTimeout()))
+		w.resetTimer(w.computeTimeout() - min(time.Since(w.startedAt), w.cycle.RefreshTimeout()))
 	}
 }
 
@@ -122,6 +159,7 @@ func (c *Client) dialCache(ctx context.Context) (net.Conn, error) {
 	c.watchdog.mutex.Lock()
 	defer c.watchdog.mutex.Unlock()
 	c.watchdog.roundTrip = min(time.Since(startedAt), maxCountedRoundTrip)
+	c.watchdog.socket, _ = socket.SyscallConn() // It fails only on a closed socket.
 	return socket, nil
 }
 

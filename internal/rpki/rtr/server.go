@@ -27,8 +27,8 @@ import (
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
-// MaxSessionCount bounds the sessions of one listener.
-const MaxSessionCount = 8192
+// MaxSessionCount bounds the sessions of one listener. A router can have a direct and a relayed one.
+const MaxSessionCount = 2 * 8192
 
 // ServerOptions configures a Server.
 type ServerOptions struct {

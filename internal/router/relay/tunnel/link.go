@@ -50,6 +50,7 @@ func (s *Service) AddLink(name string, isInternal bool, logger *slog.Logger) *Li
 		service: s, name: name, logger: logger, state: relay.Link{IsInternal: isInternal}, hasNewPaths: true,
 		stateChanged: make(chan struct{}, 1), outputChanged: make(chan struct{}, 1), accepted: make(chan struct{}, 1),
 	}
+	link.state.RaiseLimit()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.table.AddLink(&link.state)
@@ -171,7 +172,7 @@ func (l *Link) takeOutput(dst []byte) []byte {
 func (l *Link) startStreams(ctx context.Context, group *sync.WaitGroup) {
 	limiter := rate.NewLimiter(maxStreamsPerSecond, relay.MaxStreamCount)
 	// A stream that the peer has closed keeps its slot until its connection has ended too.
-	slots := make(chan struct{}, relay.MaxStreamCount)
+	slots := make(chan struct{}, relay.RaisedStreamCount)
 	for waitForSignal(ctx, l.accepted) {
 		for accepted := l.takeWaitingStream(); accepted != nil; accepted = l.takeWaitingStream() {
 			select {

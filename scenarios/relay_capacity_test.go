@@ -2,19 +2,17 @@ package scenarios
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// The link from transit to hub takes 32 streams of edge. That would suffice for edge and its peers, but each opens two.
-func TestKnownIssueRoutersBehindOneRelayLinkTurnStale(t *testing.T) {
+// Edge and each of its peers open two streams, all of which cross the link from transit to hub.
+func TestRoutersBehindOneRelayLinkStayFresh(t *testing.T) {
 	if labtest.RunOnVirtualTime(t) {
 		return
 	}
@@ -39,9 +37,9 @@ func TestKnownIssueRoutersBehindOneRelayLinkTurnStale(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	lab.blockCaches(names[len(names)-lateCount:]...)
 	time.Sleep(40 * time.Second)
-	testutil.ExpectKnownIssue(t, !slices.ContainsFunc(names, func(name string) bool {
+	for _, name := range names {
 		var view api.ViewStatus
 		require.NoError(t, lab.Get(t.Context(), lab.FindNode("router:"+name), api.PathView, &view))
-		return view.State != "fresh"
-	}))
+		require.Equal(t, "fresh", view.State, name)
+	}
 }
