@@ -18,6 +18,9 @@ func (t *ReadTx) AppendEqualRoutes(routes []Route, index Index) []Route {
 		return routes
 	}
 	tied := t.appendTiedRoutes(make([]rankedRoute, 0, 4), t.getCandidates(index))
+	if len(tied) > 0 && t.yieldsTo(slices.MinFunc(tied, t.breakTie).candidate, selected) {
+		tied = t.appendTiedRoutes(tied[:0], t.listContenders(t.getCandidates(index), selected))
+	}
 	slices.SortFunc(tied, t.breakTie)
 	for _, route := range tied {
 		if t.sources[route.source].isInternal == t.sources[selected.source].isInternal {

@@ -204,7 +204,7 @@ func (t *ReadTx) describeRoute(stored candidate) (route Route) {
 		route.State = stored.getState()
 		route.Reason = t.getReason(stored)
 		route.IsBest = stored.isSelected()
-		route.IsRetained = stored.flags&flagGeneration != source.generation
+		route.IsRetained = t.isRetained(stored)
 		if stored.isBGPsec() {
 			route.block = stored.reference
 		}

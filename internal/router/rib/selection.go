@@ -22,7 +22,8 @@ func (t *Tx) SetPreferSignedAfterLength(isEnabled bool) { t.prefersSignedAfterLe
 
 // Reselect runs the selection for a prefix again.
 func (t *Tx) Reselect(index Index) {
-	if best, previous := t.selectBest(t.getCandidates(index)), t.getSelected(index); best != previous {
+	previous := t.getSelected(index)
+	if best := t.selectSuccessor(t.getCandidates(index), previous); best != previous {
 		t.setBest(index, best, previous)
 	} else if t.MayHaveAlternative(index) {
 		t.publishAlternative(index, ChangeAlternative)
@@ -45,7 +46,11 @@ func (t *Tx) selectAfterChange(source *Source, index Index, previous, replacemen
 			candidates = []candidate{previous, replacement}
 		}
 	}
-	if best := t.selectBest(candidates); best != previous {
+	incumbent := previous
+	if previous.source == source.number {
+		incumbent = replacement
+	}
+	if best := t.selectSuccessor(candidates, incumbent); best != previous {
 		t.setBest(index, best, previous)
 	} else {
 		t.publishAlternative(index, ChangeAlternative)

@@ -19,7 +19,9 @@ type Source struct {
 	// number is zero once the source has been removed.
 	number uint16
 	// generation is 0 or flagGeneration. A route of the other generation is retained.
-	generation   uint8
+	generation uint8
+	// hasYielded means that selectSuccessor has excluded one of the retained routes.
+	hasYielded   bool
 	counts       SourceCounts
 	rejectCounts map[policy.Reason]int
 	scope        Scope
@@ -84,6 +86,7 @@ func (t *Table) SetRouterID(source *Source, routerID netip.Addr) {
 // The source must have no retained routes.
 func (t *Tx) RetainRoutes(source *Source) {
 	source.generation ^= flagGeneration
+	source.hasYielded = false
 	source.counts.RetainedCount = source.counts.PrefixCount
 	source.counts.LoopCount = 0
 }
@@ -92,6 +95,9 @@ func (t *Tx) RetainRoutes(source *Source) {
 func (t *Tx) ClearRetention(source *Source, index Index) {
 	if t.GetLatest(source, index).IsRetained {
 		t.clearRetention(source, index)
+		if source.hasYielded {
+			t.Reselect(index)
+		}
 	}
 }
 

@@ -65,6 +65,9 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 			generation = latest.flags & flagGeneration
 		} else if latest.flags&flagGeneration != generation {
 			t.clearRetention(source, index)
+			if source.hasYielded {
+				defer t.Reselect(index)
+			}
 			usable, latest = t.findCandidates(source, index)
 		}
 	}
