@@ -2,6 +2,10 @@ package router
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -169,4 +173,27 @@ func TestFallbackReadmitsNoRouteThatWasRejectedForARevokedKey(t *testing.T) {
 		readField(upstream, &upstream.session).Close(&bgp.Notification{Code: bgp.CodeCease})
 		signed.waitForRoutes(0, nil)
 	}
+}
+
+func TestRouterThatRestartsWithoutAViewNamesTheKeysOfRoutesThatItHadRejected(t *testing.T) {
+	h := newHarness(t, 10*time.Second)
+	upstream, _, _ := h.startFabric()
+	h.publishKeys(h.upstreamKey, h.key)
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	waitForValue(t, "whether the routes are saved", true, func() bool {
+		content, _ := os.ReadFile(filepath.Join(h.config.DataDirectory.String(), revokedRoutesFileName))
+		return strings.Contains(string(content), makePrefix(0).String())
+	})
+	h.stop()
+	h.cache.Close()
+	h.config.ViewWait = config.Duration(time.Millisecond)
+	h.config.Listen = strings.Replace(h.config.Listen, ":11790", ":11791", 1) // The earlier peers do not connect there.
+	h.config.Peers = slices.Delete(h.config.Peers, 1, 2)
+	h.startRouter()
+	upstream, legacy := h.connectPeer(upstreamASN, true), h.connectPeer(legacyASN, false)
+	upstream.announceStripped(0, 2, h.originKey, h.upstreamKey)
+	upstream.sendEndOfRIB()
+	legacy.sendEndOfRIB()
+	legacy.waitForKeyCommunities(0, h.originKey)
+	legacy.waitForKeyCommunities(1)
 }

@@ -131,6 +131,7 @@ func Run(ctx context.Context, configPath string) error {
 	if err := r.applyConfig(loaded); err != nil {
 		return err
 	}
+	r.loadRevokedRoutes()
 	r.viewClient.SetViewWait(r.computeViewWait())
 	r.registerAPI()
 	r.registerMetrics()
@@ -144,7 +145,7 @@ func Run(ctx context.Context, configPath string) error {
 		return nil
 	})
 	if loaded.BGPsec {
-		tasks = append(tasks, r.sendReports, r.answerProbes, r.runFallback, r.refreshStalledPeers)
+		tasks = append(tasks, r.sendReports, r.answerProbes, r.runFallback, r.refreshStalledPeers, r.saveRevokedRoutes)
 	}
 	if leadTime := loaded.computeEarlyWithdrawal(); leadTime > 0 {
 		tasks = append(tasks, func(ctx context.Context) error { return r.followExpiringKeys(ctx, leadTime) })

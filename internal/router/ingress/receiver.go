@@ -46,8 +46,7 @@ type Receiver struct {
 	sessionStartTime time.Duration
 	retention        retention
 	deferred         deferredBatches
-	// revokedRoutes lasts from the end of a BGPsec session to the start of one for which isBGPsecDeclined is false.
-	revokedRoutes map[bgp.Prefix]*revokedPath
+	revoked          revokedRoutes
 }
 
 // AddReceiver returns the receiver of a new peer. It needs SetImport before its first message.

@@ -70,9 +70,7 @@ func (r *Receiver) StartSession(session *bgp.Session) {
 	r.runPaused(func() {
 		r.session = session
 		r.sessionStartTime = clock.Now()
-		if !isBGPsecDeclined(session) {
-			r.revokedRoutes = nil
-		}
+		r.beginRevokedRoutes()
 		r.retention.initialUpdateCount = r.GetUpdateCount()
 		var dropped familySet
 		for family := range dropped {
@@ -95,7 +93,7 @@ func (r *Receiver) StartSession(session *bgp.Session) {
 func (r *Receiver) EndSession() {
 	r.runPaused(func() {
 		defer func() { r.session = nil }()
-		r.saveRevokedRoutes()
+		r.endRevokedRoutes()
 		isRenegotiation := errors.Is(r.session.Err(), ErrRenegotiation)
 		timeout := r.pipeline.options.RestartTime
 		if !isRenegotiation {
