@@ -3,7 +3,7 @@
 BFD ended sessions without a fault 58 times at full size, mostly on two hosts, and 24 times during table dumps ([the run](../where-the-time-goes.md#bfd-at-full-size)). On one core, 240 routers logged 174 expired hold timers.
 
 **Cause.** BFD and the hold timer both read the socket before they expired. But a pause of the host also stops a peer on that host, and the delivery of packets. Whichever side resumed first found nothing, and ended the session.
-No trace shows how many of those failures this explains.
+A pause of 3 s showed that for BFD on real processes. No trace shows how many of those failures this explains.
 
 **Fix.** BFD's detection time counts only the time for which the worker has waited. A hold timer that fires late waits as long again, once, for at most a third of the hold time.
 As precautions without a measurement, the worker locks the pages that it has used, where it may, and a KEEPALIVE needs no allocation. Neither ever waited for the table.
