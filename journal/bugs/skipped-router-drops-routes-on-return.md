@@ -34,4 +34,8 @@ a router that still prefers the retired route hides its valid alternative from a
 
 **What the argument does not cover** is a group of routers with no legacy peer downstream. They could keep the route until shortly before two cycles as a last resort,
 ranked below every other route and withheld from legacy peers. That is a second period, a rank and an export rule, for a re-sign that arrives 15 to 19 minutes after the revocation at a router
-that had neither caches nor a relay. It is not built.
+that had neither caches nor a relay.
+
+**Attempt at that.** A prototype kept the key for 1.9 cycles. From 1.5 on it ranked the key's routes last, and withheld them from peers that get them unsigned, with the [export rule for long timers](long-hold-time-outlasts-retirement.md).
+With a return at 1.55 cycles and re-signs at about 1.7, the router itself kept 100 of 100 routes, and none without the prototype. Its legacy peer lost all in both runs, so the script failed either way.
+It was not kept. It leaves P4 a margin of 0.1 cycle at every router, which the wait for received input before a key's removal can use up alone. A period of 1.8 cycles would gain three minutes. That was not run against the audit and the scenarios, which assume 1.5.

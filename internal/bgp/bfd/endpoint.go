@@ -75,7 +75,7 @@ func (e *endpoint) waitForStep() bool {
 	return e.receiver.waitUntilReadable(deadline)
 }
 
-// runStep evaluates the detection time as of before it read the socket, and counts only the time for which the process has waited.
+// runStep evaluates the detection time as of before it read the socket, and without the pauses of the process.
 func (e *endpoint) runStep() (failure error) {
 	startedAt := time.Now()
 	if !e.stepDueAt.IsZero() {

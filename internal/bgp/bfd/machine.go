@@ -81,9 +81,10 @@ func (m *machine) getDetectionDeadline() time.Time {
 	return m.lastReceivedAt.Add(time.Duration(m.remote.multiplier) * max(m.interval, m.remote.transmitInterval))
 }
 
-// excludePause keeps a pause of the process that ended at now out of the detection time. A pause of the host also stops
-// the delivery of packets, and a peer on the same host.
-func (m *machine) excludePause(pause time.Duration, now time.Time) {
+// excludePause keeps a delay of the process that ended at now out of the detection time. A pause of the host also stops the delivery
+// of packets, and a peer on the same host. The first tenth of an interval counts, so that the detection time ends under any delays.
+func (m *machine) excludePause(delay time.Duration, now time.Time) {
+	pause := delay - m.interval/10
 	m.lastReceivedAt = m.lastReceivedAt.Add(max(min(pause, now.Sub(m.lastReceivedAt)), 0))
 }
 

@@ -149,6 +149,22 @@ func TestPauseOfBothWorkersIsNoFailureAndSilenceAfterItIs(t *testing.T) {
 	require.ErrorIs(t, subject.runStep(), errDetectionTimeExpired)
 }
 
+func TestRunningEndpointDetectsSilence(t *testing.T) {
+	for range 10 {
+		subject, err := openEndpoint(Config{Local: pickLoopbackAddress(), Remote: pickLoopbackAddress(), Interval: MinInterval})
+		require.NoError(t, err)
+		received := packet{state: StateInit, multiplier: 3, myDiscriminator: 1, receiveInterval: MinInterval}
+		require.NoError(t, subject.machine.handlePacket(received, time.Now()))
+		stepCount := 0
+		for ; subject.runStep() == nil; stepCount++ {
+			require.Less(t, stepCount, 100, "the detection time does not end")
+			subject.waitForStep()
+		}
+		subject.receiver.close()
+		subject.sender.close()
+	}
+}
+
 // BenchmarkBusyProcessors counts the sessions at 3 x 100 ms, of 20, that fail in ten seconds beside
 // goroutines that compute and allocate without yielding.
 func BenchmarkBusyProcessors(b *testing.B) {
