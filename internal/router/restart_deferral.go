@@ -25,7 +25,7 @@ const deferralPollInterval = 100 * time.Millisecond
 // tableIdleTimeout is how long tables must not grow before those of peers without graceful restart count as complete.
 const tableIdleTimeout = 10 * time.Second
 
-// advertisingIdleTimeout is how long tables must not grow before a Pathseal peer's End-of-RIB no longer delays advertising.
+// advertisingIdleTimeout is how long tables must not grow before a peer that withholds End-of-RIB no longer delays advertising.
 const advertisingIdleTimeout = time.Second
 
 // awaitedTables describes the peers whose routes a restarted router lacks.
@@ -35,6 +35,8 @@ type awaitedTables struct {
 	// withholdingCount counts, instead of sendingCount, the Pathseal peers before their End-of-RIB. After a restart of
 	// their own they may withhold it long after their last route, without the Restart State bit.
 	withholdingCount int
+	// transferringCount counts those of them that have no reason to withhold it, and so are still sending their table.
+	transferringCount int
 	// openingCount counts the peers that have a connection and no session yet.
 	openingCount int
 	// deferringCount counts the peers that may be waiting for this router's table: restarted ones before their
@@ -50,7 +52,7 @@ type awaitedTables struct {
 	// roundCount counts the peers of withholdingCount, deferringCount and blockedCount that announce rounds. minRound is their lowest.
 	roundCount int
 	minRound   uint32
-	// routeCount counts the prefixes received in the established sessions, and unsignedCount the unsigned routes among them.
+	// routeCount and unsignedCount are the sums of restartDeferral.largestTables.
 	routeCount, unsignedCount int
 	// sessionCount counts the established sessions, and establishedCount also those that have ended.
 	sessionCount, establishedCount int
@@ -64,6 +66,8 @@ type awaitedTables struct {
 type deferredSession struct {
 	link *link
 	age  time.Duration
+	// routeCount counts the prefixes received in the session, and unsignedCount the peer's unsigned routes.
+	routeCount, unsignedCount int
 	// isBlocked is true for a peer of blockedCount, and isLegacy for one that does not accept BGPsec.
 	isBlocked, isPathseal, isLegacy bool
 }
@@ -83,6 +87,8 @@ type restartDeferral struct {
 	routeCount, unsignedCount, sessionCount int
 	previous                                awaitedTables
 	progressAt, polledAt                    time.Duration
+	// largestTables has the highest counts of each peer, so that the withdrawals of one hide no growth at another.
+	largestTables map[*peer]deferredSession
 	// round is the one that the router may announce once it advertises, or 0.
 	round uint32
 	// earlyLinks holds the sessions that get End-of-RIB before the table is complete.
@@ -118,6 +124,19 @@ func (d *restartDeferral) recordProgress(awaited awaitedTables, elapsed time.Dur
 func (d *restartDeferral) applyPoll(awaited awaitedTables, elapsed time.Duration) (mayAdvertise, isComplete bool) {
 	d.progressAt += max(elapsed-d.polledAt-2*deferralPollInterval, 0)
 	d.polledAt = elapsed
+	if d.largestTables == nil {
+		d.largestTables = map[*peer]deferredSession{}
+	}
+	for _, session := range awaited.sessions {
+		if largest := d.largestTables[session.link.peer]; largest.link == session.link || elapsed >= d.sessionTimeout {
+			session.routeCount, session.unsignedCount = max(session.routeCount, largest.routeCount), max(session.unsignedCount, largest.unsignedCount)
+		}
+		d.largestTables[session.link.peer] = session
+	}
+	for _, largest := range d.largestTables {
+		awaited.routeCount += largest.routeCount
+		awaited.unsignedCount += largest.unsignedCount
+	}
 	return d.advance(awaited, elapsed)
 }
 
@@ -128,7 +147,7 @@ func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) 
 	mayConnect := awaitsSession && elapsed < d.connectTimeout
 	idleTime := elapsed - d.progressAt
 	mayGrow := awaited.unterminatedCount > 0 && idleTime < tableIdleTimeout
-	isReceiving := awaited.sendingCount > 0 || awaited.withholdingCount > 0 && idleTime < advertisingIdleTimeout
+	isReceiving := awaited.sendingCount+awaited.transferringCount > 0 || awaited.withholdingCount > 0 && idleTime < advertisingIdleTimeout
 	awaitsTables := awaited.sendingCount+awaited.withholdingCount+awaited.deferringCount > 0 || mayGrow
 	d.round = 0
 	if !awaitsSession && !mayGrow && awaited.sendingCount == 0 &&
@@ -186,12 +205,13 @@ func (d *restartDeferral) selectEarlyEndOfRIB(sessions []deferredSession, hasOth
 }
 
 // addSession records the established session of a peer.
-func (a *awaitedTables) addSession(history *sessionHistory) {
+func (a *awaitedTables) addSession(history *sessionHistory, counts rib.SourceCounts) {
 	current := history.link
 	remote, awaitsEndOfRIB := &current.session.Remote, current.awaitsTable()
 	session := deferredSession{
 		link: current, age: time.Since(history.establishedAt), isBlocked: awaitsEndOfRIB && current.isBlockedByEndOfRIB(),
 		isPathseal: remote.Features.Has(bgp.FeatureExportClass), isLegacy: remote.BGPsecReceive == familySet{},
+		routeCount: counts.PrefixCount - counts.RetainedCount, unsignedCount: counts.States[model.RouteUnsigned],
 	}
 	index := len(a.sessions)
 	if role := current.peer.config.Role; role == RoleProvider || role == RolePeer {
@@ -226,9 +246,7 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 				awaited.addRound(current.round.received.Load())
 			}
 			if current != nil {
-				awaited.addSession(history)
-				awaited.routeCount += counts.PrefixCount - counts.RetainedCount
-				awaited.unsignedCount += counts.States[model.RouteUnsigned]
+				awaited.addSession(history, counts)
 			}
 			switch {
 			case r.peerStates.getState(p.config.Name).IsShutDown:
@@ -243,6 +261,9 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 			case awaitsTable && !current.session.Remote.Restarting:
 				if current.session.Remote.Features.Has(bgp.FeatureExportClass) {
 					awaited.withholdingCount++
+					if !current.mayWithholdEndOfRIB() {
+						awaited.transferringCount++
+					}
 				} else {
 					awaited.sendingCount++
 				}

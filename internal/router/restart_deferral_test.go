@@ -391,3 +391,36 @@ func TestPauseOfTheRouterIsNoIdleTimeOfItsPeers(t *testing.T) {
 		assert.InDelta(t, []float64{60, 10}[awaited.unterminatedCount], (elapsed - resumedAt).Seconds(), 1)
 	}
 }
+
+func TestEndedSessionHidesNoGrowthOfAnotherTable(t *testing.T) {
+	deferral := newRestartDeferral(5*time.Second, 2*time.Minute, 10*time.Minute)
+	slow, other := &link{peer: &peer{}}, &link{peer: &peer{}}
+	for elapsed := time.Duration(0); elapsed < 5*time.Minute; elapsed += deferralPollInterval {
+		awaited := awaitedTables{sendingCount: 1, sessions: []deferredSession{{link: slow, routeCount: int(elapsed.Seconds())}}}
+		if elapsed < 3*time.Minute {
+			awaited.sessions = append(awaited.sessions, deferredSession{link: other, routeCount: 1000})
+		}
+		_, isComplete := deferral.applyPoll(awaited, elapsed)
+		require.False(t, isComplete, "after %v", elapsed)
+	}
+}
+
+func TestRestartedRouterAwaitsTheTableOfAPathsealPeerUnlessThatWithholdsEndOfRIB(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.peerFeatures = bgp.FeatureExportClass | bgp.FeatureRestartRounds
+	h.config.RestartTime, h.config.ConnectRetry = config.Duration(time.Hour), config.Duration(time.Minute)
+	h.startRouter()
+	h.publishKeys(h.upstreamKey, h.key)
+	h.deliverKey(h.key)
+	h.stop()
+	h.startRouter()
+	h.publishKeys(h.upstreamKey, h.key)
+	upstream, signed, legacy := h.connectPeer(upstreamASN, true), h.connectPeer(signedASN, true), h.connectPeer(legacyASN, false)
+	legacy.announceUnsigned(0, 5)
+	legacy.sendEndOfRIB()
+	signed.sendEndOfRIB()
+	require.Never(t, func() bool { return readField(signed, &signed.updateCount) > 0 }, 2*advertisingIdleTimeout, deferralPollInterval)
+	upstream.announceRoutes(0, 5, h.upstreamKey)
+	upstream.send(bgp.AppendExtension(nil, bgp.SubtypeRestartRound, []byte{0}))
+	signed.waitForRoutes(5, h.key)
+}

@@ -46,6 +46,7 @@ func (l *link) isRetainedByPeer() bool {
 func (l *link) waitForLateDeferral() bool {
 	r := l.peer.router
 	if l.needsLateDeferral() {
+		l.announceDeferral()
 		notify.Send(r.retainingPeerGates.requested)
 	}
 	if !l.isRetainedByPeer() {

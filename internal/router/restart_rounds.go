@@ -20,8 +20,8 @@ const finalRound = 32
 
 // roundState holds the latest rounds of one session.
 type roundState struct {
-	sent, received atomic.Uint32
-	isAnnouncing   atomic.Bool
+	sent, received            atomic.Uint32
+	isAnnouncing, hasReceived atomic.Bool
 }
 
 // exchangesRounds reports whether the peer announces rounds until its End-of-RIB.
@@ -32,11 +32,25 @@ func (l *link) awaitsTable() bool {
 	return l.peer.receiver.AwaitsEndOfRIB() && l.round.received.Load() < finalRound
 }
 
+// mayWithholdEndOfRIB reports whether a Pathseal peer may have sent all its routes although it has sent no End-of-RIB.
+func (l *link) mayWithholdEndOfRIB() bool {
+	return l.session.Remote.Features.Has(bgp.FeatureAwaitsTables) || l.round.hasReceived.Load() || !l.exchangesRounds() ||
+		isRelayOnly(l.session)
+}
+
+// announceDeferral sends round 0, which says that the router withholds End-of-RIB although its OPEN did not.
+func (l *link) announceDeferral() {
+	if l.exchangesRounds() {
+		_ = l.session.Write(bgp.AppendExtension(nil, bgp.SubtypeRestartRound, []byte{0})) // An error ends the session.
+	}
+}
+
 func (l *link) receiveRound(body []byte) error {
 	if len(body) != 1 {
 		return errors.New("a restart round must have 1 byte")
 	}
-	l.round.received.Store(uint32(body[0]))
+	l.round.received.Store(max(uint32(body[0]), l.round.received.Load()))
+	l.round.hasReceived.Store(true)
 	notify.Send(l.peer.router.signals.session)
 	return nil
 }
