@@ -25,13 +25,8 @@ func (c *Config) computeEarlyWithdrawal() time.Duration {
 func (r *router) followExpiringKeys(ctx context.Context, leadTime time.Duration) error {
 	for clock.Sleep(ctx, time.Duration(r.cycle)/expiryChecksPerCycle) {
 		// The applied snapshot keeps a key until its routes are invalid.
-		keys := rib.KeySet{}
-		for id, deadline := range r.views.getAppliedSnapshot().retired {
-			if deadline-leadTime <= clock.Now() {
-				keys[id] = true
-			}
-		}
-		r.egress.SetExpiringKeys(keys)
+		retired, threshold := r.views.getAppliedSnapshot().retired, clock.Now()+leadTime
+		r.egress.SetExpiringKeys(rib.NewKeySet(retired.ListMatchingIDs(func(key retirement) bool { return key.deadline <= threshold })))
 	}
 	return nil
 }
