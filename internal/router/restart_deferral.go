@@ -129,7 +129,8 @@ func (d *restartDeferral) applyPoll(awaited awaitedTables, elapsed time.Duration
 	}
 	for _, session := range awaited.sessions {
 		if largest := d.largestTables[session.link.peer]; largest.link == session.link || elapsed >= d.sessionTimeout {
-			session.routeCount, session.unsignedCount = max(session.routeCount, largest.routeCount), max(session.unsignedCount, largest.unsignedCount)
+			session.routeCount = max(session.routeCount, largest.routeCount)
+			session.unsignedCount = max(session.unsignedCount, largest.unsignedCount)
 		}
 		d.largestTables[session.link.peer] = session
 	}
