@@ -35,7 +35,7 @@ type identityFile struct {
 // handshake, in any process. It is zero if there is neither. It requires c.mutex.
 func (c *Client) learnIdentity(session *cacheSession) identity.Identity {
 	known := c.identities[session.address]
-	cache := cmp.Or(session.config.getIdentity(), session.rtrClient.GetServer(), known)
+	cache := cmp.Or(session.configuredIdentity, session.rtrClient.GetServer(), known)
 	if cache != known {
 		c.identities[session.address] = cache
 		notify.Send(c.identitiesChanged)

@@ -20,10 +20,12 @@ type cacheSession struct {
 	owner     *Client
 	config    sessionConfig
 	rtrClient *rtr.Client
-	cancel    context.CancelFunc // nil until Run has started the session
-	connected bool
-	lastError string
-	probes    []api.Probe
+	// configuredIdentity is the result of CacheConfig.getIdentity.
+	configuredIdentity identity.Identity
+	cancel             context.CancelFunc // nil until Run has started the session
+	connected          bool
+	lastError          string
+	probes             []api.Probe
 	// latest is the session's own data, or nil since its latest failure.
 	latest *rtr.Update
 	// relayed is the relayed session of a direct one, if any, and direct the reverse. relayPeer names the peer of the latest attempt.
@@ -43,12 +45,12 @@ type sessionConfig struct {
 }
 
 func newCacheSession(owner *Client, config sessionConfig) *cacheSession {
-	session := &cacheSession{source: &source{}, owner: owner, config: config}
+	session := &cacheSession{source: &source{}, owner: owner, config: config, configuredIdentity: config.getIdentity()}
 	session.address = config.Address
 	session.isROASource = config.isROASource
 	session.isPlainTCP = config.Transport == TransportTCP
 	options := session.createClientOptions()
-	options.Identity, options.OnOverdueChange = config.getIdentity(), owner.notifySupervisor
+	options.Identity, options.OnOverdueChange = session.configuredIdentity, owner.notifySupervisor
 	session.rtrClient = rtr.NewClient(options)
 	session.rtrClient.SetReport(owner.report)
 	return session
