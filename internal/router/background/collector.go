@@ -18,6 +18,8 @@ const (
 	burstAllowance = 32 << 20
 	minBurstSize   = 256
 	burstTimeout   = time.Second
+	// Between the two, the allowance is what the router has lately allocated in targetInterval. See journal/incremental-views.md.
+	targetInterval = 4 * time.Second
 )
 
 // collectorPacer sets GOGC.
@@ -27,6 +29,9 @@ type collectorPacer struct {
 	percent int
 	// burstTimer is set during a burst.
 	burstTimer *time.Timer
+	// allocatedBytes is the total at collectedAt, the latest collection. allowance follows from the interval before that.
+	collectedAt               time.Time
+	allocatedBytes, allowance uint64
 }
 
 var pacer collectorPacer
@@ -43,6 +48,9 @@ var LimitGarbage = sync.OnceFunc(func() {
 func (p *collectorPacer) followCollections() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	now, allocatedBytes := time.Now(), readMetric("/gc/heap/allocs:bytes")
+	p.allowance = computeAllowance(allocatedBytes-p.allocatedBytes, now.Sub(p.collectedAt))
+	p.collectedAt, p.allocatedBytes = now, allocatedBytes
 	p.updatePercent()
 	runtime.AddCleanup(new([64]byte), (*collectorPacer).followCollections, p)
 }
@@ -66,20 +74,30 @@ func (p *collectorPacer) endBurst() {
 	p.updatePercent()
 }
 
-func (p *collectorPacer) updatePercent() {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+func readMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
 	metrics.Read(samples)
-	if percent := computeGCPercent(samples[0].Value.Uint64(), p.burstTimer != nil); percent != p.percent {
+	return samples[0].Value.Uint64()
+}
+
+// computeAllowance counts an interval as at least a second, so that two forced collections in a row raise nothing.
+func computeAllowance(allocatedBytes uint64, interval time.Duration) uint64 {
+	projectedBytes := float64(allocatedBytes) * targetInterval.Seconds() / max(interval.Seconds(), 1)
+	return uint64(min(max(projectedBytes, garbageAllowance), burstAllowance))
+}
+
+func (p *collectorPacer) updatePercent() {
+	allowance := p.allowance
+	if p.burstTimer != nil {
+		allowance = burstAllowance
+	}
+	if percent := computeGCPercent(readMetric("/gc/heap/live:bytes"), allowance); percent != p.percent {
 		p.percent = percent
 		debug.SetGCPercent(percent)
 	}
 }
 
 // computeGCPercent returns a multiple of minGCPercent. That makes changes, each of which stops the world, rare.
-func computeGCPercent(liveBytes uint64, isBurst bool) int {
-	allowance := uint64(garbageAllowance)
-	if isBurst {
-		allowance = burstAllowance
-	}
+func computeGCPercent(liveBytes, allowance uint64) int {
 	return max(int(100*allowance/max(liveBytes, garbageAllowance))/minGCPercent*minGCPercent, minGCPercent)
 }

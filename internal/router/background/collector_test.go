@@ -27,3 +27,11 @@ func TestBurstRaisesTheGCPercentUntilItsTimeout(t *testing.T) {
 		require.LessOrEqual(t, getPercent(), 100)
 	})
 }
+
+func TestAllowanceFollowsTheAllocationRate(t *testing.T) {
+	require.EqualValues(t, garbageAllowance, computeAllowance(garbageAllowance, time.Minute))
+	require.EqualValues(t, 2*garbageAllowance, computeAllowance(garbageAllowance, targetInterval/2))
+	require.EqualValues(t, 2*garbageAllowance, computeAllowance(2*garbageAllowance, targetInterval))
+	require.EqualValues(t, burstAllowance, computeAllowance(1<<30, time.Second))
+	require.EqualValues(t, garbageAllowance, computeAllowance(1<<20, time.Millisecond), "after a forced collection")
+}
