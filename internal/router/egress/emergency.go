@@ -97,6 +97,7 @@ func (p *Pipeline) ReleaseResigns(tx *rib.Tx, revoked []model.KeyID) {
 func (p *Pipeline) endResignDelays(tx *rib.Tx) {
 	p.pauseTimer, p.resignsReleasedAt = nil, tx.Now()
 	clear(p.postponement.keys)
+	p.postponement.expected = expectedRollovers{}
 	for _, sender := range p.senders {
 		sender.releasePostponed(tx)
 	}

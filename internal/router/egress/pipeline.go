@@ -115,6 +115,7 @@ func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk boo
 	for _, change := range changes {
 		switch {
 		case change.Kind.IsResign():
+			p.awaitExpectedRollovers(tx)
 			p.postponement.lastResignTime = tx.Now()
 			continue
 		case change.Kind == rib.ChangeAlternative && p.hasClients:
@@ -180,6 +181,7 @@ func (p *Pipeline) SetSigningKey(tx *rib.Tx, key *SigningKey) {
 		// Going unsigned can precede a revocation, and a peer can reject unsigned routes, so neither change is paused or postponed.
 		p.endResignDelays(tx)
 	}
+	p.awaitExpectedRollovers(tx)
 	for _, sender := range p.senders {
 		if !sender.isSigning() {
 			continue

@@ -20,6 +20,7 @@ const (
 
 // postponement holds back the re-signs of routes that still depend on a retiring key of another
 // router. Each will arrive with new signatures, and is then signed once for all rollovers on its path.
+// While the router's own key is among keys, it holds back all re-signs that it would sign.
 type postponement struct {
 	// keys is nil while nothing is postponed. knownKeys are all retiring keys, sorted.
 	keys                     rib.KeySet
@@ -27,7 +28,12 @@ type postponement struct {
 	lastResignTime, deadline time.Time
 	// progress has an entry for each of keys.
 	progress map[model.KeyID]keyProgress
+	expected expectedRollovers
+	// expectedKeyCount is the number of keys that have moved from expected to keys.
+	expectedKeyCount int
 }
+
+func (p *postponement) countRetiringKeys() int { return max(len(p.knownKeys), p.expectedKeyCount) }
 
 // keyProgress is the number of usable routes under a key, and since when it has been that.
 type keyProgress struct {
@@ -45,34 +51,38 @@ func (p *Pipeline) SetRetiringKeys(ids []model.KeyID) {
 	}
 	p.options.Table.Update(transition.CausePolicy, func(tx *rib.Tx) {
 		for change := range sortedset.Diff(state.knownKeys, ids, model.KeyID.Compare) {
-			id := change.Item
-			if change.Withdraw || tx.GetKeyUsage(id).UsableCount == 0 || !p.mayDelayResigns(tx) {
-				continue
+			if !change.Withdraw && tx.GetKeyUsage(change.Item).UsableCount > 0 && p.mayDelayResigns(tx) {
+				p.awaitKey(tx, change.Item)
 			}
-			if state.keys == nil {
-				state.keys, state.progress = rib.KeySet{}, map[model.KeyID]keyProgress{}
-				state.lastResignTime = tx.Now()
-				state.deadline = tx.Now().Add(p.options.MaxResignDelay)
-				time.AfterFunc(min(postponementTimeout, p.options.MaxResignDelay), p.reviewPostponement)
-			}
-			state.keys[id], state.progress[id] = true, keyProgress{tx.GetKeyUsage(id).UsableCount, tx.Now()}
 		}
 		state.knownKeys = ids
 	})
+}
+
+// awaitKey postpones the re-signs that depend on id.
+func (p *Pipeline) awaitKey(tx *rib.Tx, id model.KeyID) {
+	state := &p.postponement
+	if state.keys == nil {
+		state.keys, state.progress = rib.KeySet{}, map[model.KeyID]keyProgress{}
+		state.lastResignTime = tx.Now()
+		state.deadline = tx.Now().Add(p.options.MaxResignDelay)
+		time.AfterFunc(min(postponementTimeout, p.options.MaxResignDelay), p.reviewPostponement)
+	}
+	state.keys[id], state.progress[id] = true, keyProgress{tx.GetKeyUsage(id).UsableCount, tx.Now()}
 }
 
 // reviewPostponement ends the postponement once no more re-signs arrive, or at its deadline.
 func (p *Pipeline) reviewPostponement() {
 	p.options.Table.Update(transition.CausePolicy, func(tx *rib.Tx) {
 		state := &p.postponement
-		timeout := postponementTimeout + time.Duration(len(state.knownKeys))*timeoutPerKey
+		timeout := postponementTimeout + time.Duration(state.countRetiringKeys())*timeoutPerKey
 		if delay := min(state.lastResignTime.Add(timeout).Sub(tx.Now()), state.deadline.Sub(tx.Now())); delay > 0 {
 			time.AfterFunc(min(delay, postponementTimeout), p.reviewPostponement)
-			if !state.removeStalledKeys(tx, timeout) {
+			if !state.removeStalledKeys(tx, timeout, p.options.ASN) {
 				return
 			}
 		} else {
-			state.keys, state.progress = nil, nil
+			state.keys, state.progress, state.expectedKeyCount = nil, nil, 0
 		}
 		for _, sender := range p.senders {
 			sender.releasePostponed(tx)
@@ -82,14 +92,14 @@ func (p *Pipeline) reviewPostponement() {
 
 // removeStalledKeys stops waiting for the re-signs under a key that a failed router holds back, while others keep arriving.
 // It reports whether routes depend on a removed key.
-func (p *postponement) removeStalledKeys(tx *rib.Tx, timeout time.Duration) (hasDependents bool) {
+func (p *postponement) removeStalledKeys(tx *rib.Tx, timeout time.Duration, ownASN uint32) (hasDependents bool) {
 	for id := range p.keys {
 		if routeCount := tx.GetKeyUsage(id).UsableCount; routeCount != p.progress[id].routeCount {
 			p.progress[id] = keyProgress{routeCount, tx.Now()}
 		} else if tx.Now().Sub(p.progress[id].since) >= timeout {
 			delete(p.keys, id)
 			delete(p.progress, id)
-			hasDependents = hasDependents || routeCount > 0
+			hasDependents = hasDependents || routeCount > 0 || id.ASN == ownASN
 		}
 	}
 	return hasDependents
@@ -100,32 +110,41 @@ func (s *Sender) releasePostponed(tx *rib.Tx) {
 	tx.Notify(s.signal)
 }
 
+// awaitsOwnKey reports whether the sender would sign with a key that is about to be replaced.
+func (s *Sender) awaitsOwnKey() bool {
+	p := s.pipeline
+	return p.postponement.expectedKeyCount > 0 && s.isSigning() && p.key != nil && p.postponement.keys[p.getKeyID(p.key)]
+}
+
 // findPostponed returns the prefixes of word whose re-signs wait for another rollover.
 func (s *Sender) findPostponed(tx *rib.ReadTx, word setWord) uint64 {
 	keys := s.pipeline.postponement.keys
 	if keys == nil {
 		return 0
 	}
-	if len(s.pipeline.postponement.knownKeys) == 1 { // The only rollover is the one that has re-signed these.
+	if s.pipeline.postponement.countRetiringKeys() == 1 { // The only rollover is the one that has re-signed these.
 		word.mask &^= s.queue.resigned.GetWord(word.index)
 	}
 	word.mask &^= s.alternatives.GetWord(word.index)
-	return filterByPath(tx, word, func(path rib.PathID) bool { return tx.DependsOn(path, keys) })
+	awaitsOwnKey := s.awaitsOwnKey()
+	return filterByPath(tx, word, func(path rib.PathID) bool { return awaitsOwnKey || tx.DependsOn(path, keys) })
 }
 
 // postponeMembers is findPostponed for the scanned members of a set. It postpones them, and removes them from queued.
 func (b *batch) postponeMembers(tx *rib.ReadTx, set rib.SetID, queued *queuedMembers) {
 	state := &b.sender.pipeline.postponement
 	candidates := queued.all
-	if len(state.knownKeys) == 1 {
+	if state.countRetiringKeys() == 1 {
 		candidates.Subtract(&queued.resigned)
 	}
 	if state.keys == nil || candidates.IsEmpty() {
 		return
 	}
 	var postponed packed.Bitmap
+	awaitsOwnKey := b.sender.awaitsOwnKey()
 	for slot := range b.scan.Groups {
-		if group := &b.scan.Groups[slot]; group.Members.Overlaps(&candidates) && tx.DependsOn(tx.GetGroupPath(group.ID), state.keys) {
+		group := &b.scan.Groups[slot]
+		if group.Members.Overlaps(&candidates) && (awaitsOwnKey || tx.DependsOn(tx.GetGroupPath(group.ID), state.keys)) {
 			postponed.Merge(&group.Members)
 		}
 	}
