@@ -1,0 +1,35 @@
+# The re-signs of a federation-wide order
+
+## Problem
+
+At full size the routers switched 29 to 38 s after the order, and the last re-sign arrived after 55 to 59 s, with the hosts 44% busy.
+
+## What the profiles showed
+
+A model of the preset's routing, with one re-sign for each received route, gives a router of the large island 78,000 verifications and a million routes. In a lab of 150 routers it matched
+the routes to 0.1%, and was a fifth below the verifications. By that model the profiled routers spent 11 µs on each necessary verification and 7 µs on each necessary signature, against
+3 to 4 µs and about 2 µs on a loaded machine of the same kind. So they did each two to three times. **That is inferred:** the run kept no counters.
+
+The postponement learnt the retiring keys from the probes. A key's probe starts after its switch, and passes the leader and two paced caches. The re-signs pass only routers.
+Until the probes arrived, each switch sent all routes through its router down the whole tree.
+
+**Two wrong guesses.**
+
+- *Routes wait for the postponement's limit of 30 s.* With the timeout of 3,134 keys, no postponed route was left in the last 11 s before the limit, even on starved routers.
+- *Core routers are a serial bottleneck.* The router of the worst key spent 2.2 CPU s on all re-signs, and a stub with five sessions 4.4 s.
+
+## Decision
+
+An order starts by revoking the standby keys. A router that sees a network lose a key that it has sent to no peer notes that network's keys in use, its own included. With eight such keys,
+the next re-sign or its own switch starts the postponement for all of them. The note lasts a minute, and the revocation of a sent key deletes it.
+
+| Option | Why not |
+|---|---|
+| Start the probes at the stage | Every router would answer thousands of probes for longer. |
+| Tell routers of the order | A new message on three hops, and the order does not say which CAs are running. |
+| Infer it from many new keys in the view | The standby keys that follow an order look the same. |
+| Infer it from many re-signs | A hundred scheduled rollovers look the same, and would wait for keys that stay. |
+| Remember verified signatures across batches | By the model it saves 18% of the verifications, and 12% in the lab, for several MB and a hash of each signature. |
+
+**Price.** A key that is expected but does not switch holds the routes through it for up to 30 s, and with them the drain of the other keys on their paths. An emergency during an order's first
+minute waits for its probe at each router, as it did once the order's probes had arrived.
