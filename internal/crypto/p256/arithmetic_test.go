@@ -193,7 +193,7 @@ func TestTableEntries(t *testing.T) {
 			for window := range tier.countWindows() {
 				for _, index := range []int{0, random.IntN(tier.countWindowEntries()), tier.countWindowEntries() - 1} {
 					k := new(big.Int).Lsh(big.NewInt(int64(2*index+1)), uint(window*tier.windowBits*tier.passCount))
-					if built.getWindow(window)[index] != decodePoint(multiplyGenerator(k)) {
+					if built.entries[window*built.countWindowEntries()+index] != decodePoint(multiplyGenerator(k)) {
 						t.Fatalf("layout %+v: window %d, entry %d is not %x * G", tier.tableLayout, window, index, k)
 					}
 				}

@@ -52,7 +52,7 @@ func runWithFixtures(t *testing.T, test func(t *testing.T, f *batchFixture)) {
 		random := newRandom(1)
 		key := newKeyPair(generateScalar(random))
 		pinTier(e, &key.public.cached, fixtureTier)
-		f := &batchFixture{t, e, newPinnedCache(e, fixtureTier), key.signItems(e, random, 64)}
+		f := &batchFixture{t, e, newPinnedCache(e, fixtureTier), key.signItems(e, random, 200)}
 		for i := range f.neighbors {
 			f.neighbors[i].Digest[0] ^= byte(i % 2)
 		}
@@ -171,10 +171,9 @@ func TestEqualPointsInCompactTable(t *testing.T) {
 	runWithFixtures(t, func(t *testing.T, f *batchFixture) {
 		item := constructItem(generateScalar(newRandom(3)), big.NewInt(1), generateScalar(newRandom(4)))
 		fillSlice(item.Key.cached.getTable(f.engine).entries, &generatorPoint)
-		// The neighbors' table decides whether the item's windows are summed side by side.
 		for _, neighborTier := range []int{fixtureTier, compactTier} {
 			pinTier(f.engine, &f.neighbors[0].Key.cached, neighborTier)
-			for _, batch := range [][2]int{{1, 0}, {2, 0}, {2, 1}, {9, 8}, {64, 37}} {
+			for _, batch := range [][2]int{{1, 0}, {2, 0}, {2, 1}, {9, 8}, {64, 37}, {200, 150}} {
 				if !f.verifyInBatch(item, batch[0], batch[1]) {
 					t.Errorf("neighbors of tier %d: item %d of %d was rejected", neighborTier, batch[1], batch[0])
 				}

@@ -25,7 +25,7 @@ var generatorPoint = entry{
 var getProcessCache = sync.OnceValue(func() *tableCache { return newTableCache(DefaultTableBudget) })
 
 // SetTableBudget limits the memory of the verification tables in the process and
-// evicts tables that exceed it. The minimal tables are outside the budget: 2 KiB
+// evicts tables that exceed it. The minimal tables are outside the budget: 4 KiB
 // for each key in use, and less than 300 KiB for the generator.
 func SetTableBudget(bytes int) { getProcessCache().setBudget(bytes) }
 

@@ -31,10 +31,6 @@ type table struct {
 	tier    int // index in tiers, for a verification table
 }
 
-func (t *table) getWindow(index int) []entry {
-	return t.entries[index*t.countWindowEntries():][:t.countWindowEntries()]
-}
-
 // computePowers returns, for each point in order, 2^(run*spacing + i) * point for run < runCount and i < runLength, which is
 // at most spacing. The result is memory of w.
 func (w *workspace[E]) computePowers(points []entry, runCount, runLength, spacing int) []entry {

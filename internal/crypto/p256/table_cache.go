@@ -13,7 +13,7 @@ const (
 	// DefaultTableBudget is the table budget until SetTableBudget is called.
 	DefaultTableBudget = 48 << 20
 
-	// compactTier is the 2 KiB table that every key in use has.
+	// compactTier is the 4 KiB table that every key in use has.
 	compactTier = 0
 	// generatorBaseTier is the smallest table of the generator.
 	generatorBaseTier = 1
@@ -44,8 +44,8 @@ var tiers = [...]struct {
 	tableLayout
 	minUseCount int64
 }{
-	{tableLayout{4, 16}, 0},       // 2 KiB
-	{tableLayout{4, 1}, 16},       // 32 KiB
+	{tableLayout{4, 8}, 0},        // 4 KiB
+	{tableLayout{4, 1}, 100},      // 32 KiB
 	{tableLayout{6, 1}, 400},      // 86 KiB
 	{tableLayout{8, 1}, 2500},     // 256 KiB
 	{tableLayout{10, 1}, 15_000},  // 832 KiB
@@ -60,7 +60,7 @@ func computeUtility(tier int, useCount int64) float64 {
 		if l.passCount == 1 {
 			return l.countDigits()
 		}
-		return 2 * (l.countDigits() + (l.passCount-1)*l.windowBits) // XYZZ costs twice as much.
+		return l.countDigits() - l.passCount + 2*(l.passCount-1)*(l.windowBits+1) // XYZZ costs twice as much.
 	}
 	current, previous := tiers[tier].tableLayout, tiers[tier-1].tableLayout
 	savedOperations := countOperations(previous) - countOperations(current)

@@ -3,7 +3,6 @@ package p256
 import (
 	"crypto/ecdh"
 	"crypto/sha256"
-	"math/bits"
 	"slices"
 	"sync"
 )
@@ -98,62 +97,71 @@ func (w *workspace[E]) extendRows(rowCount, length int) {
 	}
 }
 
-// multiplyCompact sets products[i] = scalars[i] * Q for jobs with compact
-// tables. It returns false if it recorded exceptional lanes. If one element has
-// a lane for every window of every job, the windows are summed side by side.
+// multiplyCompact sets products[i] = scalars[i] * Q for jobs with compact tables, by Horner's
+// rule over the sums of the passes. It returns false if it recorded exceptional lanes.
 func (w *workspace[E]) multiplyCompact(products []entry, jobs []verifyJob, scalars []words) bool {
-	windowCount := tiers[compactTier].countWindows()
-	if len(jobs)*windowCount > w.laneCount {
-		return w.sumPasses(products, jobs, scalars, 1)
-	}
-	parts := w.entries.allocate(len(jobs) * windowCount)
-	if !w.sumPasses(parts, jobs, scalars, windowCount) {
-		panic("p256: a sum within one window, whose multipliers are small, is exceptional")
-	}
-	defer w.elements.releaseTo(w.elements.used)
-	references := w.references.allocate(w.laneCount)
-	sum := w.convertToXYZZ(w.elements.allocate(1), w.elements.allocate(1))
-	for window := range windowCount {
-		for lane := range references {
-			references[lane] = makeReference(&parts[min(lane, len(jobs)-1)*windowCount+window])
-		}
-		w.addReferenced(&sum, references, window == 0)
-	}
-	return w.normalizePoints(products, &sum)
-}
-
-// sumPasses applies Horner's rule over the passes of compact tables. Each job has
-// partCount lanes, a power of two, and as many sums, among which its windows are
-// divided. It returns false if it recorded exceptional lanes.
-func (w *workspace[E]) sumPasses(sums []entry, jobs []verifyJob, scalars []words, partCount int) bool {
-	defer w.elements.releaseTo(w.elements.used)
+	// maxJobCount keeps the operands of sumPasses in the L2 cache.
+	const maxJobCount = 64
 	layout := tiers[compactTier].tableLayout
-	width := w.countElements(len(sums))
-	laneScalars := w.values.allocate(width * w.laneCount)
-	partShift := bits.TrailingZeros(uint(partCount))
-	for lane := range laneScalars {
-		laneScalars[lane] = scalars[min(lane>>partShift, len(jobs)-1)]
+	passSums := w.entries.allocate(len(jobs) * layout.passCount)
+	for first := 0; first < len(jobs); first += maxJobCount {
+		end := min(first+maxJobCount, len(jobs))
+		if !w.sumPasses(passSums[first*layout.passCount:end*layout.passCount], jobs[first:end], scalars[first:end]) {
+			for i, lane := range w.exceptionalLanes {
+				w.exceptionalLanes[i] = first + lane/layout.passCount
+			}
+			return false
+		}
 	}
-	digits := w.computeDigits(laneScalars, layout)
-	references := w.references.allocate(len(laneScalars))
+	defer w.elements.releaseTo(w.elements.used)
+	width := w.countElements(len(jobs))
+	references := w.references.allocate(width * w.laneCount)
 	sum := w.convertToXYZZ(w.elements.allocate(width), w.elements.allocate(width))
 	for pass := layout.passCount - 1; ; pass-- {
-		for firstWindow := 0; firstWindow < layout.countWindows(); firstWindow += partCount {
-			for lane := range references {
-				window := firstWindow + lane&(partCount-1)
-				digit := digits[(window*layout.passCount+pass)*len(references)+lane]
-				entries := getLaneJob(jobs, lane>>partShift).table.getWindow(window)
-				references[lane] = makeReference(&entries[getEntryIndex(digit, entries)]) + digit&1
-			}
-			w.addReferenced(&sum, references, pass == layout.passCount-1 && firstWindow == 0)
+		for lane := range references {
+			references[lane] = makeReference(&passSums[min(lane, len(jobs)-1)*layout.passCount+pass])
 		}
+		w.addReferenced(&sum, references, pass == layout.passCount-1)
 		if pass == 0 {
-			return w.normalizePoints(sums, &sum)
+			return w.normalizePoints(products, &sum)
 		}
 		for range layout.windowBits {
 			w.doublePoints(&sum)
 		}
 	}
+}
+
+// sumPasses sets sums[job*passCount + pass] to the sum of that pass's entries from all windows of the job's compact table.
+// It returns false if it recorded exceptional indexes of sums.
+func (w *workspace[E]) sumPasses(sums []entry, jobs []verifyJob, scalars []words) bool {
+	defer w.elements.releaseTo(w.elements.used)
+	defer w.values.releaseTo(w.values.used)
+	defer w.references.releaseTo(w.references.used)
+	layout := tiers[compactTier].tableLayout
+	laneScalars := w.values.allocate(w.countElements(len(jobs)) * w.laneCount)
+	for lane := range laneScalars {
+		laneScalars[lane] = scalars[min(lane, len(jobs)-1)]
+	}
+	digits := w.computeDigits(laneScalars, layout)
+	windowCount, windowBytes := layout.countWindows(), reference(layout.countWindowEntries()*entryBytes)
+	references := w.references.allocate(windowCount * len(sums))
+	for index, job := range jobs {
+		for window := range windowCount {
+			base := makeReference(&job.table.entries[0]) + reference(window)*windowBytes
+			for pass := range layout.passCount {
+				digit := digits[(window*layout.passCount+pass)*len(laneScalars)+index]
+				references[window*len(sums)+index*layout.passCount+pass] = base + digit&(windowBytes-1)
+			}
+		}
+	}
+	width := len(sums) / w.laneCount // Every laneCount divides passCount.
+	w.rowLengths = w.rowLengths[:0]
+	w.extendRows(windowCount, width)
+	x, y, ok := w.sumColumns(&pointMatrix{width: width, rowLengths: w.rowLengths, references: references})
+	if ok {
+		w.storeEntries(sums, x, y)
+	}
+	return ok
 }
 
 // addReferenced adds one referenced point per lane to sum. If isFirst, sum is fresh from convertToXYZZ and takes the points.
