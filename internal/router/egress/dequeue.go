@@ -97,6 +97,9 @@ func (s *Sender) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk bool)
 func (s *Sender) dequeueBulk(tx *rib.ReadTx) *batch {
 	const maxCopiedBlockCount = 16
 	s.copyLoggedChanges(batchSize, maxCopiedBlockCount)
+	if s.awaitsOwnKey() {
+		s.queue.postponeAll()
+	}
 	return s.dequeueBatch(tx, s.queue.selectBulkLane(s.pipeline.getResignOrder()))
 }
 

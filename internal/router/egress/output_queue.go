@@ -216,6 +216,12 @@ func (q *outputQueue) postpone(word setWord) {
 	q.postponed.AddWord(word.index, q.lanes[laneResigns].RemoveWord(word.index, word.mask))
 }
 
+// postponeAll is postpone for all members of laneResigns.
+func (q *outputQueue) postponeAll() {
+	q.postponed.AddSet(&q.lanes[laneResigns])
+	q.lanes[laneResigns] = rib.Set{}
+}
+
 func (q *outputQueue) releasePostponed() {
 	q.lanes[laneResigns].AddSet(&q.postponed)
 	q.postponed = rib.Set{}

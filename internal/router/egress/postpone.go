@@ -113,7 +113,7 @@ func (s *Sender) releasePostponed(tx *rib.Tx) {
 // awaitsOwnKey reports whether the sender would sign with a key that is about to be replaced.
 func (s *Sender) awaitsOwnKey() bool {
 	p := s.pipeline
-	return p.postponement.expectedKeyCount > 0 && s.isSigning() && p.key != nil && p.postponement.keys[p.getKeyID(p.key)]
+	return s.isSigning() && p.key != nil && p.postponement.keys[p.getKeyID(p.key)]
 }
 
 // findPostponed returns the prefixes of word whose re-signs wait for another rollover.
@@ -126,8 +126,7 @@ func (s *Sender) findPostponed(tx *rib.ReadTx, word setWord) uint64 {
 		word.mask &^= s.queue.resigned.GetWord(word.index)
 	}
 	word.mask &^= s.alternatives.GetWord(word.index)
-	awaitsOwnKey := s.awaitsOwnKey()
-	return filterByPath(tx, word, func(path rib.PathID) bool { return awaitsOwnKey || tx.DependsOn(path, keys) })
+	return filterByPath(tx, word, func(path rib.PathID) bool { return tx.DependsOn(path, keys) })
 }
 
 // postponeMembers is findPostponed for the scanned members of a set. It postpones them, and removes them from queued.
@@ -141,10 +140,8 @@ func (b *batch) postponeMembers(tx *rib.ReadTx, set rib.SetID, queued *queuedMem
 		return
 	}
 	var postponed packed.Bitmap
-	awaitsOwnKey := b.sender.awaitsOwnKey()
 	for slot := range b.scan.Groups {
-		group := &b.scan.Groups[slot]
-		if group.Members.Overlaps(&candidates) && (awaitsOwnKey || tx.DependsOn(tx.GetGroupPath(group.ID), state.keys)) {
+		if group := &b.scan.Groups[slot]; group.Members.Overlaps(&candidates) && tx.DependsOn(tx.GetGroupPath(group.ID), state.keys) {
 			postponed.Merge(&group.Members)
 		}
 	}
