@@ -33,3 +33,32 @@ the next re-sign or its own switch starts the postponement for all of them. The 
 
 **Price.** A key that is expected but does not switch holds the routes through it for up to 30 s, and with them the drain of the other keys on their paths. An emergency during an order's first
 minute waits for its probe at each router, as it did once the order's probes had arrived.
+
+## Gain
+
+`bench timeline --fresh --jobs order` at `--scale 0.025` with 150,000 prefixes, in turn with the same build without the prediction. Both were patched to resemble the full size:
+probes reach the postponement 4 s late, each switch is delayed by up to 4 s, and the timeout is that of 3,134 keys. The model's least number of routes is 9.03 million.
+
+| All 76 routers of the island | With | Without |
+|---|---|---|
+| Verifications, thousands | 221, 225, 220 | 485, 526, 475 |
+| Received re-signs, thousands | 58, 60, 58 | 171, 191, 170 |
+| Their routes, millions | 9.04, 9.30, 9.04 | 27.4, 30.9, 27.2 |
+| Seconds from the last switch to the last re-sign | 1.1, 3.8, 6.0 | 3.1, 1.8, 7.5 |
+
+The times show only the machine's other load: this lab's re-signs need a few CPU seconds.
+
+## The tables of rarely used keys
+
+By the model, most of a router's 3,000 new keys verify about ten signatures. Their first table now has eight windows instead of four, which halves the doublings, and the windows of each pass are summed
+with affine additions. That costs 2 KiB more for each key. The next table saves only 1 µs for each use, and now follows after 100 uses instead of 16.
+
+The figures are CPU µs for each of 76,800 signatures under 3,000 new keys, with the builds, as the best of seven runs on a loaded machine. Key `k` has a share of (offset + `k`)^-1.1.
+
+| Offset, batch length | Before | The threshold alone | The windows alone | Both |
+|---|---|---|---|---|
+| 2, 512 | 2.96 | 2.97 | 2.94 | 2.50 |
+| 20, 512 | 4.01 | 3.56 | 3.29 | 2.59 |
+| 2, 64 | 4.36 | 3.68 | 3.39 | 3.04 |
+
+Thresholds from 48 to 200 were within the noise. One signature under a first table takes 27 µs instead of 41.
