@@ -65,6 +65,9 @@ func hasPassed(probe api.Probe, answer api.ProbeAnswer) bool {
 
 // compareByKey is the order in which RTR delivers a router's answers.
 func compareByKey(x, y api.ProbeAnswer) int {
+	if x.Key.ASN != y.Key.ASN {
+		return cmp.Compare(x.Key.ASN, y.Key.ASN)
+	}
 	return cmp.Or(x.Key.Compare(y.Key), cmp.Compare(x.ProbeRound, y.ProbeRound))
 }
 

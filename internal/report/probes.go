@@ -54,6 +54,7 @@ type probeRegistry struct {
 	// probeCount counts the drain probes.
 	probeCount  int
 	countProbes map[api.Probe]*registeredProbe
+	lookup      probeLookup
 	// probeVersion rises with each change of what caches receive, and provides the numbers of probes.
 	probeVersion uint64
 	// readdressedVersion is the last one in which a probe's islands changed, or a router joined them.
@@ -63,7 +64,9 @@ type probeRegistry struct {
 }
 
 func newProbeRegistry() probeRegistry {
-	return probeRegistry{drainProbes: map[uint32]map[uint64]*registeredProbe{}, countProbes: map[api.Probe]*registeredProbe{}}
+	return probeRegistry{
+		drainProbes: map[uint32]map[uint64]*registeredProbe{}, countProbes: map[api.Probe]*registeredProbe{}, lookup: newProbeLookup(),
+	}
 }
 
 func (r *probeRegistry) hasProbes() bool { return r.probeCount+len(r.countProbes) > 0 }
@@ -99,11 +102,13 @@ func listIslandIDs(islands []*island) []uint64 {
 
 func (a *Aggregator) registerProbe(probe api.Probe, covered scope, now time.Time) *registeredProbe {
 	a.probeVersion++
-	return &registeredProbe{
+	registered := &registeredProbe{
 		Probe: probe, asn: covered.signer.asn, number: a.probeVersion, scope: covered,
 		islandIDs: listIslandIDs(a.snapshot.listIslands(covered)), startedAt: now, snapshotNumber: a.snapshotCount,
 		listed: a.snapshot.findListedAnswers(probe),
 	}
+	a.lookup.addProbe(registered)
+	return registered
 }
 
 // SetProbes replaces the probes of one network with those of gates, in order of priority, until expiresAt. A key's next probe round covers
@@ -115,7 +120,9 @@ func (a *Aggregator) SetProbes(asn uint32, gates []api.GateQuery, now, expiresAt
 		if gate.Probe.ProbeRound == 0 || next[gate.Probe.ProbeRound] != nil || len(next) == capacity {
 			continue
 		}
-		a.refreshSnapshot(now)
+		if len(next) == 0 { // A later refresh would miss the probes of next.
+			a.refreshSnapshot(now)
+		}
 		probe := gate.Probe
 		probe.KeepsSignatures, probe.CountOnly = !gate.AllowsFallback, false
 		registered := a.findProbe(asn, gate)

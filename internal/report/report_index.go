@@ -74,10 +74,19 @@ func (s *snapshot) findListedAnswers(probe api.Probe) (sets listedSets) {
 	return sets
 }
 
-// probeLookup finds the registered probes to which answers belong.
+// probeLookup finds the registered probes to which answers belong. It may hold ended ones too.
 type probeLookup struct {
 	byNumber map[uint64]*registeredProbe
 	byID     map[probeRoundID][]*registeredProbe
+}
+
+func newProbeLookup() probeLookup {
+	return probeLookup{map[uint64]*registeredProbe{}, map[probeRoundID][]*registeredProbe{}}
+}
+
+func (l probeLookup) addProbe(registered *registeredProbe) {
+	id := getProbeID(registered.Probe)
+	l.byNumber[registered.number], l.byID[id] = registered, append(l.byID[id], registered)
 }
 
 // zeroSets holds the routers that have a probe among their answerSummary.zeros.
@@ -182,16 +191,12 @@ func (a *Aggregator) markChanged(record *routerRecord) {
 
 // indexChangedRecords frees the slots of deleted records, so the snapshot must not have them.
 func (a *Aggregator) indexChangedRecords() {
-	if len(a.changedRecords) == 0 {
-		return
+	if len(a.lookup.byNumber) > 2*(a.probeCount+len(a.countProbes)) {
+		a.lookup = newProbeLookup()
+		a.forEachProbe(a.lookup.addProbe)
 	}
-	probes := probeLookup{make(map[uint64]*registeredProbe, a.probeCount), make(map[probeRoundID][]*registeredProbe, a.probeCount)}
-	a.forEachProbe(func(registered *registeredProbe) {
-		id := getProbeID(registered.Probe)
-		probes.byNumber[registered.number], probes.byID[id] = registered, append(probes.byID[id], registered)
-	})
 	for _, record := range a.changedRecords {
-		a.reports.replaceState(record.slot, &record.indexed, &record.routerState, probes)
+		a.reports.replaceState(record.slot, &record.indexed, &record.routerState, a.lookup)
 		record.indexed, record.isChanged = record.routerState, false
 		if v := a.snapshot.bySlot[record.slot]; v != nil {
 			v.routerState = record.routerState

@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -52,6 +53,8 @@ type Server struct {
 	requests   map[uint32]*sequenceFilter
 	// waiters holds those of each network that has any, oldest first.
 	waiters map[uint32][]*gateWaiter
+	// emergencyNetworks holds those of them whose waiters may have an emergency.
+	emergencyNetworks map[uint32]struct{}
 	// isCheckScheduled means that the timer of notifyGateWaiters is running.
 	isCheckScheduled bool
 	// checkedCounts holds the Aggregator.refreshCount of the last check of the emergencies' waiters, and of all.
@@ -93,12 +96,13 @@ func (c serviceClock) getTime(maxStep time.Duration) time.Time { return c.advanc
 // NewServer returns a suspended server.
 func NewServer(cycle time.Duration) *Server {
 	return &Server{
-		cycle:       cycle,
-		clock:       serviceClock{lastCall: time.Now(), now: time.Now().Round(0)},
-		requests:    map[uint32]*sequenceFilter{},
-		waiters:     map[uint32][]*gateWaiter{},
-		pollers:     map[*probePoller]struct{}{},
-		emergencies: newEmergencySignal(),
+		cycle:             cycle,
+		clock:             serviceClock{lastCall: time.Now(), now: time.Now().Round(0)},
+		requests:          map[uint32]*sequenceFilter{},
+		waiters:           map[uint32][]*gateWaiter{},
+		emergencyNetworks: map[uint32]struct{}{},
+		pollers:           map[*probePoller]struct{}{},
+		emergencies:       newEmergencySignal(),
 	}
 }
 
@@ -324,16 +328,16 @@ func (s *Server) scheduleCheck(hasUncheckedWaiters bool) {
 func isEmergencyGate(gate api.GateQuery) bool { return gate.Emergency || gate.Probe.Emergency }
 
 func (s *Server) releaseOpenWaiters(now time.Time, includesScheduled bool) {
-	checkedCount := &s.checkedCounts.emergency
+	checkedCount, networks := &s.checkedCounts.emergency, maps.Keys(s.emergencyNetworks)
 	if includesScheduled {
-		checkedCount = &s.checkedCounts.all
+		checkedCount, networks = &s.checkedCounts.all, maps.Keys(s.waiters)
 	}
 	if len(s.waiters) > 0 && *checkedCount != s.aggregator.refreshSnapshot(now).refreshCount {
 		*checkedCount = s.aggregator.refreshCount
 		isOpen := func(waiter *gateWaiter) bool {
 			return (includesScheduled || waiter.hasEmergency) && s.hasOpenGate(waiter, now)
 		}
-		for asn := range s.waiters {
+		for asn := range networks {
 			s.removeWaiters(asn, isOpen)
 		}
 	}
@@ -418,6 +422,9 @@ func (s *Server) addWaiter(added *gateWaiter) {
 		s.removeWaiters(asn, func(waiter *gateWaiter) bool { return waiter == oldest })
 	}
 	s.waiters[asn] = append(s.waiters[asn], added)
+	if added.hasEmergency {
+		s.emergencyNetworks[asn] = struct{}{}
+	}
 }
 
 // removeWaiters ends the long-polls of network asn that isEnded accepts.
@@ -431,6 +438,7 @@ func (s *Server) removeWaiters(asn uint32, isEnded func(*gateWaiter) bool) {
 	})
 	if len(s.waiters[asn]) == 0 {
 		delete(s.waiters, asn)
+		delete(s.emergencyNetworks, asn)
 	}
 }
 

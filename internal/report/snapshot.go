@@ -14,7 +14,7 @@ const (
 	// router and per router of each evaluated gate. That keeps the share of a core of each near a tenth.
 	topologyIntervalPerRouter  = 25 * time.Microsecond
 	refreshIntervalPerRouter   = time.Microsecond
-	refreshIntervalPerGateSlot = 15 * time.Nanosecond
+	refreshIntervalPerGateSlot = 25 * time.Nanosecond
 	// maxSnapshotAge bounds how late a snapshot shows a timeout.
 	maxSnapshotAge = time.Second
 	// maxWarmUpTime is how long a new leader waits for the reports of routers outside the island, which may link themselves to it.
@@ -77,7 +77,7 @@ func (a *Aggregator) isSnapshotOutdated() bool {
 func (a *Aggregator) refreshSnapshot(now time.Time) *snapshot {
 	previous := a.snapshot
 	if previous != nil {
-		perRouter := refreshIntervalPerRouter + time.Duration(previous.evaluationCount)*refreshIntervalPerGateSlot
+		perRouter := refreshIntervalPerRouter + time.Duration(max(previous.evaluationCount, a.probeCount/4))*refreshIntervalPerGateSlot
 		if now.Sub(previous.refreshedAt) < limitInterval(time.Duration(len(previous.vertices))*perRouter) {
 			return previous
 		}
