@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/pace"
@@ -23,6 +25,9 @@ import (
 
 // maxReportAge is how long a cache keeps a router's last report, which tells a new leader the sessions of a silent router.
 const maxReportAge = 7 * 24 * time.Hour
+
+// batchBurstCount covers the reports of one rollover.
+const batchBurstCount = 8
 
 // ForwarderOptions configures a Forwarder.
 type ForwarderOptions struct {
@@ -48,6 +53,8 @@ type Forwarder struct {
 	cycle   model.Cycle
 	changed chan struct{}
 	pacer   *pace.Pacer
+	// limiter spaces the batches while views or sessions keep changing.
+	limiter *rate.Limiter
 
 	reportsMutex sync.Mutex
 	reports      map[routerID]*forwardedReport
@@ -79,6 +86,8 @@ type forwardedReport struct {
 	summarizedAt *islandList
 	// assignmentDigest is that of the probes from which summarizedAt was taken.
 	assignmentDigest uint64
+	// probeCount is the length of the router's list at the last summary of this report or an earlier one.
+	probeCount int
 }
 
 // NewForwarder returns a forwarder that does nothing until Run is called.
@@ -88,7 +97,8 @@ func NewForwarder(options ForwarderOptions) *Forwarder {
 	}
 	return &Forwarder{
 		options: options, cycle: model.Cycle(options.Cycle), changed: make(chan struct{}, 1), reports: map[routerID]*forwardedReport{},
-		pacer: pace.NewPacer(expeditedBurstCount, expeditedInterval),
+		pacer:   pace.NewPacer(expeditedBurstCount, expeditedInterval),
+		limiter: rate.NewLimiter(rate.Every(min(model.Cycle(options.Cycle).PollInterval()/20, maxPause/2)), batchBurstCount),
 	}
 }
 
@@ -105,6 +115,9 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 	f.reportsMutex.Lock()
 	defer f.reportsMutex.Unlock()
 	previous := f.reports[id]
+	if previous != nil {
+		entry.probeCount = previous.probeCount
+	}
 	if previous != nil && reflect.DeepEqual(previous.report.Details, report.Details) {
 		entry.report.Details = previous.report.Details
 		entry.detailsDigest, entry.areDetailsSent = previous.detailsDigest, previous.areDetailsSent
@@ -117,10 +130,18 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 		entry.summary, entry.listed, entry.summarizedAt = previous.summary, previous.listed, previous.summarizedAt
 		entry.assignmentDigest = previous.assignmentDigest
 	}
-	if previous != nil && f.emergencies.isAdvancedBy(&previous.report, &entry.report) {
+	if previous != nil && (f.emergencies.isAdvancedBy(&previous.report, &entry.report) || previous.isCompletedBy(entry.report.Answers)) {
 		f.pacer.Expedite()
 	}
 	f.reports[id] = entry
+}
+
+// isCompletedBy reports whether answers differ from those of r, and leave no probe of the router pending.
+// Such a report is small, and the last of an island's opens its gates.
+func (r *forwardedReport) isCompletedBy(answers []api.ProbeAnswer) bool {
+	return len(answers) >= max(r.probeCount, 1) &&
+		!slices.ContainsFunc(answers, func(answer api.ProbeAnswer) bool { return answer.RouteCount > 0 }) &&
+		!slices.Equal(answers, r.report.Answers)
 }
 
 // MarkDisconnected tells the leader that report was the last one of a router whose process seems to have ended.
@@ -167,14 +188,14 @@ func (f *Forwarder) repeatExchange(ctx context.Context, exchange func(context.Co
 	}
 }
 
-// computeDebounce returns the interval between exchanges that only an emergency shortens. It grows with the
+// computeDebounce returns the interval between exchanges that only an emergency or a complete report shortens. It grows with the
 // cache's probes, so its traffic stays bounded however many keys roll.
 func (f *Forwarder) computeDebounce() time.Duration {
 	known := f.getKnownProbes()
 	count := 1 + len(known.probes)
 	debounce := min(time.Duration(count)*4*time.Millisecond, f.cycle.PollInterval(), maxPause)
 	if known.hasIslands() { // A report then takes about a byte for each probe.
-		debounce = min(debounce, 100*time.Millisecond+time.Duration(count)*100*time.Microsecond)
+		debounce = min(debounce, 100*time.Millisecond+time.Duration(count*(300+count))*time.Microsecond)
 	}
 	return debounce
 }
@@ -203,7 +224,10 @@ func (f *Forwarder) sendReports(ctx context.Context) error {
 		return err
 	}
 	waitForSignal(ctx, f.changed, f.cycle.PollInterval()-f.computeDebounce())
-	f.pacer.Pause(ctx, f.computeDebounce())
+	reservation := f.limiter.Reserve()
+	if isShortened := f.pacer.Pause(ctx, max(f.computeDebounce(), reservation.Delay())); isShortened {
+		reservation.Cancel()
+	}
 	return nil
 }
 
@@ -253,6 +277,7 @@ func (r *forwardedReport) updateSummary(known knownProbes) bool {
 		return false
 	}
 	list := known.getIslandList(r.reporterID)
+	r.probeCount = len(list.probes)
 	isReassigned := r.assignmentDigest != known.assignmentDigest && r.summary.through > 0
 	if r.assignmentDigest = known.assignmentDigest; r.summarizedAt == list {
 		return isReassigned

@@ -11,6 +11,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/drain"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 // probeResponder turns the answers of a drain.Tracker into reports. The goroutine of answerProbes owns it.
@@ -22,10 +23,13 @@ type probeResponder struct {
 	probes, emergencyProbes, scheduledProbes []api.Probe
 	// These are the answers of the latest report. They are immutable.
 	emergencyAnswers, scheduledAnswers, countAnswers []api.ProbeAnswer
+	// slowestProbe is the drain.FindSlowestProbe of the last pass, whose pause ends at pauseEnd, a value of clock.Now.
+	slowestProbe *api.Probe
+	pauseEnd     time.Duration
 }
 
-// answerProbes reports a changed verdict at once, and changed counts at the progress interval. During the
-// pause that follows each pass over all probes, it answers only those of emergencies.
+// answerProbes reports a changed verdict at once, and changed counts at the progress interval. During the pause that follows each
+// pass over all probes, it answers only those of emergencies. That pause ends early once the router may have passed them all.
 func (r *router) answerProbes(ctx context.Context) error {
 	probed := &probedRouter{router: r, startedAt: clock.Now(), drainedKeys: map[model.KeyID]drainedKey{}}
 	p := &probeResponder{router: r, tracker: drain.NewTracker(probed, r.cycle, r.signals.drain)}
@@ -55,18 +59,35 @@ func (r *router) answerProbes(ctx context.Context) error {
 			p.answerEmergencies(ctx)
 			continue
 		}
-		if (isPassDue || isProgressDue) && !p.isIdle() {
+		if !isPassDue && !isProgressDue || p.isIdle() {
+			isPassDue, isProgressDue = false, false
+			continue
+		}
+		pause, checkInterval := drain.ComputePause(len(p.scheduledProbes), r.cycle)
+		if checkInterval > 0 && clock.Now() < p.pauseEnd && p.isSlowestProbePending(ctx) {
+			p.answerEmergencies(ctx)
+		} else {
 			p.answerAll(ctx, isProgressDue)
-			if pause := drain.ComputePause(len(p.scheduledProbes), r.cycle); pause > 0 {
-				pauseTimer = time.After(pause)
-			}
+			isPassDue, isProgressDue, p.pauseEnd = false, false, clock.Now()+pause
 			if progressTimer == nil {
 				progressTimer = time.After(r.cycle.DrainProgressInterval())
 			}
 		}
-		isPassDue = false
-		isProgressDue = false
+		if checkInterval > 0 {
+			pauseTimer = time.After(checkInterval)
+		}
 	}
+}
+
+func (p *probeResponder) isSlowestProbePending(ctx context.Context) bool {
+	if p.slowestProbe == nil {
+		return false
+	}
+	if _, isCurrent := slices.BinarySearchFunc(p.scheduledProbes, *p.slowestProbe, rtr.CompareProbes); !isCurrent {
+		return false
+	}
+	answers := p.tracker.AnswerProbes(ctx, []api.Probe{*p.slowestProbe}, time.Now())
+	return len(answers) == 0 || answers[0].RouteCount > 0
 }
 
 func (p *probeResponder) setProbes(probes []api.Probe) {
@@ -129,6 +150,7 @@ func (p *probeResponder) answerAll(ctx context.Context, isProgressDue bool) {
 		emergencyAnswers = p.tracker.AnswerProbes(ctx, p.emergencyProbes, time.Now())
 	}
 	answers := p.tracker.AnswerProbes(ctx, p.scheduledProbes, time.Now())
+	p.slowestProbe = drain.FindSlowestProbe(p.scheduledProbes, answers)
 	p.progress.SampleAnswers(p.probes, append(slices.Clip(answers), emergencyAnswers...), time.Now())
 	countAnswers := p.tracker.AnswerCountProbes(ctx, r.viewClient.ListCountProbes(), r.countUsableRoutes)
 	areSame, hasProgressed := drain.HaveSameVerdicts, false

@@ -21,8 +21,14 @@ import (
 // but caches may list different probe rounds for a while.
 const maxRememberedProbeRounds = 8
 
-// pausePerProbe makes ComputePause about a hundred times as long as a pass.
-const pausePerProbe = 100 * time.Microsecond
+// Parameters of ComputePause.
+const (
+	pausePerProbe        = 200 * time.Microsecond
+	pausePerSquaredProbe = time.Microsecond
+	maxPause             = 3 * time.Second
+	checksPerPause       = 10
+	minCheckInterval     = 10 * time.Millisecond
+)
 
 // maxEmergencyProbeCount bounds the probes that are answered without a pause, because any member can declare emergencies.
 const maxEmergencyProbeCount = 16
@@ -221,8 +227,28 @@ func (t *Tracker) trackKeys(probes []api.Probe, now time.Time) []*keyState {
 // ComputePause returns how long a router lets signals of progress coalesce after AnswerProbes. Each call visits
 // every probe, and every probe causes signals, so without a pause the CPU time is quadratic in the probe count.
 // Each call also makes a report for three caches and the leader, whose load grows with the routers times the probes.
-func ComputePause(probeCount int, cycle model.Cycle) time.Duration {
-	return min(time.Duration(probeCount)*pausePerProbe, cycle.PollInterval()/10).Truncate(time.Millisecond)
+// Every checkInterval of the pause, it checks whether it may have passed all probes.
+func ComputePause(probeCount int, cycle model.Cycle) (pause, checkInterval time.Duration) {
+	pause = time.Duration(probeCount)*pausePerProbe + time.Duration(probeCount*probeCount)*pausePerSquaredProbe
+	pause = min(pause, maxPause, cycle.PollInterval()/10).Truncate(time.Millisecond)
+	return pause, min(pause, max(pause/checksPerPause, minCheckInterval))
+}
+
+// FindSlowestProbe returns the probe with the most routes, or else one without an answer, or nil if all have answers of zero.
+// answers is a result of AnswerProbes for probes.
+func FindSlowestProbe(probes []api.Probe, answers []api.ProbeAnswer) (slowest *api.Probe) {
+	maxRouteCount := 0
+	for index := range probes {
+		if probe := &probes[index]; len(answers) > 0 && answers[0].ProbeRound == probe.ProbeRound && answers[0].Key == probe.Key {
+			if answers[0].RouteCount > maxRouteCount {
+				slowest, maxRouteCount = probe, answers[0].RouteCount
+			}
+			answers = answers[1:]
+		} else if maxRouteCount == 0 {
+			slowest = probe
+		}
+	}
+	return slowest
 }
 
 // SplitProbes separates the probes that are answered during a pause too from the others.

@@ -11,10 +11,20 @@ import (
 )
 
 func TestPauseIsZeroForFewProbesAndBounded(t *testing.T) {
-	const cycle = model.Cycle(10 * time.Minute)
-	assert.Zero(t, ComputePause(4, cycle))
-	assert.Less(t, ComputePause(4096, cycle), time.Second/2)
-	assert.Equal(t, 30*time.Millisecond, ComputePause(1000, model.Cycle(3*time.Second)))
+	computePause := func(probeCount int, cycle time.Duration) [2]time.Duration {
+		pause, checkInterval := ComputePause(probeCount, model.Cycle(cycle))
+		return [2]time.Duration{pause, checkInterval}
+	}
+	assert.Zero(t, computePause(4, 10*time.Minute))
+	assert.Equal(t, [2]time.Duration{maxPause, maxPause / checksPerPause}, computePause(4000, 10*time.Minute))
+	assert.Equal(t, [2]time.Duration{30 * time.Millisecond, minCheckInterval}, computePause(1000, 3*time.Second))
+}
+
+func TestSlowestProbeHasTheMostRoutesOrNoAnswer(t *testing.T) {
+	probes := []api.Probe{{ProbeRound: 1}, {ProbeRound: 2}, {ProbeRound: 3}}
+	assert.Nil(t, FindSlowestProbe(probes, []api.ProbeAnswer{{ProbeRound: 1}, {ProbeRound: 2}, {ProbeRound: 3}}))
+	assert.Same(t, &probes[1], FindSlowestProbe(probes, []api.ProbeAnswer{{ProbeRound: 1}, {ProbeRound: 3}}))
+	assert.Same(t, &probes[1], FindSlowestProbe(probes, []api.ProbeAnswer{{ProbeRound: 1, RouteCount: 1}, {ProbeRound: 2, RouteCount: 5}}))
 }
 
 func TestBoundedNumberOfEmergenciesIsExemptFromThePause(t *testing.T) {
