@@ -71,6 +71,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [federation-emergency](federation-emergency.md) | One ledger entry orders every earlier key replaced; caches stop the routers of stopped CAs through the key's expiry | No step costs members × keys, and no CA keeps state about it |
 | [order-gates](order-gates.md) | An order is a scheduled rollover whose keys have a deadline | Each shortcut of an emergency lost routes |
 | [federation-emergency-speed](federation-emergency-speed.md) | Pings, reads and probe passes slow down while changes keep coming; a summary has every answer of zero | Their cost was constant per second, and starved the re-signs on the slowest host |
+| [incremental-views](incremental-views.md) | A router holds keys and records in tables whose versions share the unchanged networks | Each view copied and compared all keys, for each cache |
 | [order-resigns](order-resigns.md) | Routers infer the keys of an order from the revocation of the standby keys | Probes arrived too late to postpone any re-sign |
 | [gates-and-fallback](gates-and-fallback.md) | Gates wait where the fallback cannot help; count probes for the dry run | `complete` means that no route depends on the key |
 | [control-path-at-scale](control-path-at-scale.md) | Indexed answers, pipelined Raft, and fewer views while many keys roll | 1,700 keys at once on fresh tables: 156 s to 63 s |
