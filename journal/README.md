@@ -119,6 +119,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [raft-library](raft-library.md) | etcd's Raft, ReadIndex, and validation before the log | The simulation runs the shipped code; failover in 0.44 s |
 | [replica-recovery](replica-recovery.md) | A replica never trusts its disk at a start | No acknowledged write lost in 100,000 schedules with wipes and rollbacks |
 | [rrdp-history](rrdp-history.md) | RRDP files are rebuilt on request, and caches get one merged delta | One request per read; decoding from 42 to over 200 MB/s |
+| [incremental-caches](incremental-caches.md) | Validation by member, compressed deltas, and revocation records that are signed once for all caches | One publication costs a cache 1.6 ms instead of 6.8, and a third of the bytes |
 | [slow-disks](slow-disks.md) | Keepalives during a write, and concurrent flushes in an emergency | Service with 0.7 s writes: 0 of 3 runs to 3 of 3 |
 
 ## Cryptography
