@@ -62,3 +62,8 @@ The figures are CPU µs for each of 76,800 signatures under 3,000 new keys, with
 | 2, 64 | 4.36 | 3.68 | 3.39 | 3.04 |
 
 Thresholds from 48 to 200 were within the noise. One signature under a first table takes 27 µs instead of 41.
+
+## Garbage that was not the order's
+
+The heap profiles showed 60 MB for each router in the map of prefixes that overtake deferred batches. That came from the first table transfer, whose unsigned routes fill it hundreds of times.
+With a pool of such maps, the 120 routers of a lab with 300,000 prefixes allocated 43 MB there instead of 208, of 2.7 GB in all, in one run each.

@@ -60,7 +60,7 @@ func (c *committer) commitEntries(isDeferred bool) {
 	if isDeferred {
 		deferred.forgetSupersededBefore(c.firstSequence)
 	} else if !overtakes {
-		deferred.superseded = nil
+		deferred.forgetSuperseded()
 	}
 	for position := range c.entries {
 		entry := &c.entries[position]

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"pathseal.example/pathseal/internal/base/pool"
 	"pathseal.example/pathseal/internal/bgp"
 )
 
@@ -94,11 +95,25 @@ func (d *deferredBatches) wait() {
 
 func getFilterBit(prefix bgp.Prefix) uint64 { return prefix.High * 0x9e3779b97f4a7c15 >> 52 }
 
+// supersededMaps holds empty maps. A table transfer fills one to maxSupersededCount hundreds of times.
+var supersededMaps pool.Pool[map[bgp.Prefix]uint64]
+
 func (d *deferredBatches) markSuperseded(prefix bgp.Prefix, sequence uint64) {
 	if d.superseded == nil {
-		d.superseded = map[bgp.Prefix]uint64{}
+		if d.superseded = *supersededMaps.Get(); d.superseded == nil {
+			d.superseded = map[bgp.Prefix]uint64{}
+		}
 	}
 	d.superseded[prefix] = sequence
+}
+
+// forgetSuperseded is called while no batch is deferred.
+func (d *deferredBatches) forgetSuperseded() {
+	if d.superseded != nil {
+		clear(d.superseded)
+		supersededMaps.Put(new(d.superseded))
+		d.superseded = nil
+	}
 }
 
 // forgetSupersededBefore precedes the commit of the deferred batch that starts at sequence.
