@@ -45,6 +45,14 @@ func (h *History) indexOrders() {
 	}
 }
 
+// findOrder returns the order that r carries out, or nil.
+func (h *History) findOrder(r *rollover) *ledger.Order {
+	if index := slices.IndexFunc(h.orders, func(order *ledger.Order) bool { return order.ID == r.Order }); index >= 0 {
+		return h.orders[index]
+	}
+	return nil
+}
+
 // isReplacement reports whether the CA created k after it had learnt of order.
 func (h *History) isReplacement(order *ledger.Order, k *key) bool {
 	return slices.ContainsFunc(h.rolloversByRouter[k.router], func(r *rollover) bool {
@@ -91,11 +99,10 @@ func (c *RouterChecker) checkOverdueKeys(view *transition.Event) {
 // That is the order's request, unless an input of the lab or an external router of its island can have held a gate,
 // which then waits until the order's deadline.
 func (h *History) findOrderedStart(r *rollover, activities Activities, end time.Time) time.Time {
-	index := slices.IndexFunc(h.orders, func(order *ledger.Order) bool { return order.ID == r.Order })
-	if index < 0 {
+	order := h.findOrder(r)
+	if order == nil {
 		return r.StartedAt
 	}
-	order := h.orders[index]
 	end = cmp.Or(r.RevocationAcknowledgedAt, clock.SelectEarlier(end, r.endedAt))
 	if h.hasExternalRouterInIsland(r, activities) || h.mayHaveHeldGates(order.Request.At, end) {
 		return clock.SelectLater(r.StartedAt, order.Deadline.Add(-h.scaleCycle(emergencyRevocationCycles)))

@@ -119,3 +119,19 @@ func TestOrderExemptsADowngradeOnlyAfterItsStagingTimedOut(t *testing.T) {
 		{"gate opened", "P2: valid to unsigned", downgradeAfterStaging(2)}, {"timed out", "emergency", downgradeAfterStaging(10)},
 	})
 }
+
+func TestFinishedOrderHasRevokedExactlyTheKeysThatPrecedeIt(t *testing.T) {
+	// The rollover only drains the old key. The active key was published at second 100, and activated before the rollover.
+	drainOldKey := func(orderedAt int) func(*testLab) {
+		return func(l *testLab) {
+			l.addOrder(9)
+			l.evidence.Orders[0].Request.At = makeTime(orderedAt)
+			l.addKeyEvent(102, api.EventSigningSwitched, l.newKey)
+			r := l.finishEmergency(110, 115)
+			r.ID, r.Order, r.AllKeys, r.NewSKI, r.StartedAt = "b", "o", true, model.SKI{}, makeTime(105)
+		}
+	}
+	runLogCases(t, []logCase{
+		{"newer active key", "", drainOldKey(99)}, {"older active key", "P4: is not revoked", drainOldKey(101)},
+	})
+}

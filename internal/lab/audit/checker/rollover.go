@@ -96,7 +96,11 @@ func EvaluateCAs(history *History, activities Activities, end time.Time) *Findin
 func (h *History) checkRevokedKeys(findings *Findings, r *rollover, includesStandby bool) {
 	// A recovering CA can retire exposed keys and leave the active one.
 	replacesActiveKey := r.Emergency || !r.NewSKI.IsZero()
+	order := h.findOrder(r)
 	for _, k := range h.keysByASN[r.asn] {
+		if order != nil && k.SKI != r.OldSKI && !k.publication.wasAcknowledgedBy(order.Request.At.Add(-h.clockSkew)) {
+			continue // An order leaves the keys that are newer than itself.
+		}
 		wasActive := replacesActiveKey && !k.activatedAt.IsZero() && k.activatedAt.Before(r.StartedAt)
 		wasStandby := includesStandby && k.publication.isAcknowledged() && k.publication.acknowledgedAt.Before(r.StartedAt)
 		if k.SKI != r.OldSKI && (k.router != r.Router || k.SKI == r.NewSKI || !wasActive && !wasStandby) {
