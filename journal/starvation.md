@@ -105,3 +105,14 @@ about the other. The first pass now lists the restarts that each router's own lo
 
 `TestStoredRoutesKeepTheirAttestationsAfterAnIncorrectOne` failed 8 times in at most 1,200 runs under load, each with 8 announcements instead of 7. With a pause after each write, it failed in both of two runs.
 The test was wrong: it sent a ROUTE-REFRESH while the last prefix was still being written, and that prefix then got an announcement of its own. It now waits for the queue, and passed 2,400 runs.
+
+## The soak on shared cores
+
+Three `small` labs with 500 prefixes and a cycle of 3 s (packed, BGPsec without push, and mixed) ran on four cores that other work also used, at a load average of 200 to 300 on 32. Each seed had about 910 rollovers and 90 faults. **Both failed.**
+
+| Seed | Late steps of emergencies (P4) | Fallbacks without a cut-off (P2) | [The audit's own error](bugs/audit-misses-revocation-without-lease.md), since fixed |
+|---|---|---|---|
+| 61002 | 75 violations. Those read took up to 34 s against 1.8; in the slowest, starved replicas had lost their quorum. | Two, of about a second: 4 violations | 70 |
+| 77031 | 34, of up to 8.5 s in those read | One of 0.7 s, 0.23 s after a forged UPDATE, while a partition left the router only the relay: 555 | 14 |
+
+None of the violations that remain is a lost route. Emergencies cost 1 and 4 prefixes within the audit's rules.

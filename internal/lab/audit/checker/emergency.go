@@ -7,6 +7,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
@@ -17,7 +18,38 @@ import (
 const (
 	emergencySwitchCycles = 0.1
 	emergencyDrainCycles  = 0.5
+	// leaseTimeout is how long a CA waits for its lease after its start, unless a drain is shorter.
+	leaseTimeout = 5 * time.Second
 )
+
+// indexOverdueRevocations dates back the revocations that a restarted CA can have sent before it had its lease.
+// It sends them at the drain's deadline, and logs no event until it has recovered its keys.
+func (h *History) indexOverdueRevocations(events []api.KeyEvent) {
+	timeout := h.scaleCycle(emergencyDrainCycles)
+	for _, event := range events {
+		k := h.keys[event.KeyID]
+		if event.Type != api.EventKeyRecovered || k == nil || k.revocationExemption != ReasonEmergency ||
+			k.revocation.requestedAt.Before(event.Time) {
+			continue
+		}
+		var restartedAt time.Time
+		for _, ca := range h.cas[k.ASN] {
+			for _, f := range h.faultsByNode[ca.ID] {
+				if f.Type == faultCrash && f.End.Before(event.Time) {
+					restartedAt = clock.SelectLater(restartedAt, f.End)
+				}
+			}
+		}
+		for _, r := range h.rolloversByRouter[k.router] {
+			requestedAt := clock.SelectEarliestSet(r.RequestedAt, r.StartedAt)
+			sentAt := clock.SelectLater(requestedAt.Add(timeout), restartedAt.Add(min(timeout, leaseTimeout)-h.processingTime))
+			if r.Emergency && r.Order == "" && !restartedAt.IsZero() && sentAt.Before(event.Time) && r.endedAt.After(event.Time) &&
+				k.publication.wasRequestedBy(requestedAt) {
+				k.revocation.requestedAt = clock.SelectEarlier(k.revocation.requestedAt, sentAt)
+			}
+		}
+	}
+}
 
 // indexEmergencyDrain sets k.drainStartedAt and k.hasReachedDeadline.
 func (h *History) indexEmergencyDrain(k *key) {

@@ -108,3 +108,24 @@ func TestEmergencyIsTheCauseOnlyOfTheReturnOfARouteThatItCost(t *testing.T) {
 	assert.Equal(t, emergencyCount, findings.Exemptions[ReasonEmergency].Count)
 	assert.Equal(t, 2, findings.Exemptions[ReasonRestored].Count)
 }
+
+func TestRestartedCARevokesAnOverdueKeyBeforeItLogsThat(t *testing.T) {
+	// The emergency starts at second 100, and its CA is down from 105 to restartedAt. The CA has its lease at 200.
+	removeKey := func(restartedAt, removedAt int) func(*testLab) {
+		return func(l *testLab) {
+			l.stageNewKey()
+			l.addFault(105, restartedAt, inventory.FaultRecord{Type: faultCrash, Nodes: []string{"ca:2"}})
+			l.addView(removedAt, nil, l.oldKey)
+			l.dropRoute(removedAt, l.oldKey, model.RouteInvalid, transition.CauseKeyRemoved)
+			l.addKeyEvent(200, api.EventKeyRecovered, l.oldKey)
+			l.revokeKey(200, l.oldKey).Emergency = true
+			l.finishRollover(205).Emergency = true
+		}
+	}
+	runLogCases(t, []logCase{
+		{"at the deadline", "emergency", removeKey(110, 150)},
+		{"before the deadline", "P3: lacks key", removeKey(110, 149)},
+		{"after a late start", "emergency", removeKey(180, 185)},
+		{"before that start", "P3: lacks key", removeKey(180, 179)},
+	})
+}

@@ -83,6 +83,7 @@ func (h *History) indexKeyEvents(events []api.KeyEvent) {
 		}
 	}
 	h.indexUnloggedRequests(events)
+	h.indexOverdueRevocations(events)
 	h.indexOrders()
 	for _, r := range h.rollovers {
 		if !r.Emergency {
