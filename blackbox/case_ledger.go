@@ -77,7 +77,8 @@ func (l *caseLab) checkLedgerKey(replica node, ski string) (key shownKey) {
 	return key
 }
 
-// checkSLURMFile expects filters for requiredSKIs, and none for a valid key.
+// checkSLURMFile expects filters for requiredSKIs, and none for a valid key. No command shows whether a scheduled revocation
+// preceded its withdrawal, and so needs one.
 func (l *caseLab) checkSLURMFile(replica node, path string, encoding *base64.Encoding, requiredSKIs []string) {
 	var file struct {
 		ValidationOutputFilters struct{ BGPsecFilters []struct{ SKI string } }
@@ -91,6 +92,8 @@ func (l *caseLab) checkSLURMFile(replica node, path string, encoding *base64.Enc
 	isComplete := isRead && !slices.ContainsFunc(requiredSKIs, func(ski string) bool { return !slices.Contains(skis, ski) })
 	l.recordOutcome("each SLURM file has every unscheduled revocation", isComplete,
 		"%s%s has %v, expected %v", replica.ID, path, skis, requiredSKIs)
+	l.recordOutcome("no SLURM file repeats a key", len(slices.Compact(slices.Sorted(slices.Values(skis)))) == len(skis),
+		"%s%s has %v", replica.ID, path, skis)
 	for _, ski := range skis {
 		if !slices.Contains(requiredSKIs, ski) && !slices.Contains(l.unrecordedSKIs, ski) {
 			l.checkLedgerKey(replica, ski)

@@ -259,3 +259,39 @@ The simulator's fixed seeds, its saved scenarios and 40 new seeds pass with thes
 
 `deadcode` and a search for declarations and fields without a use found little. Deleted: the ledger precondition of a log write, which no writer set, with its two wire fields,
 `TrustAnchor.CertifyMember`, `Import.UsesOriginState` and two mentions of running v0.2.0 replicas. Left: about ten functions that only tests call, and `bgp.PeerConfig.RequireRole`, which no setting reaches.
+
+## The checks that changed after v0.4.0
+
+A model review by a non-author, of 10718ff3 to 7ddce0f2 and of five later changes.
+
+### The audit
+
+| Change | Verdict |
+|---|---|
+| Changes travel by partition and file (`remote`, `store`, `host`, `trace`), and faults are indexed on all cores | The same rules. No cause crosses classes. A truncated scan, a missing router and a truncated request each end the audit with an error. |
+| `--since` | It discards findings, not state, and is off by default. |
+| Backlogs | A new allowance, which [starved labs](starvation.md#late-updates) need. It trusts the sender's log, needs a change of the same prefix and an unused count, and extends no command. |
+| Records of best external routes | A new allowance that exempts no loss |
+| A crash explains the next start, however late; a slow request lasts until its answer | Wider in time only. A crash still explains one start, and a request only its prefixes. |
+| A peer's fallback needs that peer's own log; no downgrade on a signed session; only 5 s of a slow publication move a deadline | Stricter |
+| Key communities name a key | As strict as the key itself |
+| `isBehindFailure` | Weaker, and since removed with `skip_hung_routers` |
+| Any external router extended a whole order | Weaker. [Limited to its island](bugs/audit-extends-order-in-other-islands.md). |
+
+### Tests and scripts
+
+| Test | Verdict | Action |
+|---|---|---|
+| The federation's property test | Its model follows the [new rule](federation-log.md), and its clocks now jump. It takes from the product whether a superseded revocation counts as a decision, but not what that ends. | |
+| `QueuedRenewalOfAReplacedKeyAppliesToItsSuccessor` | Forced: a superseded certification now has no effect, which three cases check. | |
+| `RevocationStartsAtTheFirstCommandOfAnyHost`, the case of a directory that lacks the member | **Weaker, and the product with it:** the case fails when restored. Without clocks, a request that names no enrolment may be older than the revoked one. So the key report starts the hour at the repeated command, unless that has `--suspected-at`. The first command has failed, and needs the member's TLS record in a directory that lacks its enrolment. | Left |
+| `lease`, `ca_key`, `commands`, `leaderless_revocation` | Only their way to start commands changed. They also run on real processes, and one test is new. | |
+| `clock_skew` | The same assertions, on virtual time only. It no longer skips with a toolchain in the module cache. | |
+| `member_recovery` | It waits for the emergency's record, which can follow the key's revocation, and checks the same content. | |
+| `lost-emergency-retires-stolen-key` | The old script expected an effect of a request that no surviving process knew. The new one requires the command's failure, an effect in the two cases that allow one, and the routes' end in half a cycle instead of one. | |
+| `EmergencyRevokesAlthoughTheRepositoryRefusesItsNewKey` | It has moved to `unpublished_key_test.go`. It needs no refusal any more, and requires the revocation after 0.1 cycle instead of 0.2, with a complete drain. | |
+| `FederationEmergencyWithdrawsNoRouteOnTheWire` exempts the stopped router | Forced: its only peer cannot report, so it may be a cut-off router that would [lose routes](order-gates.md). But nothing checked the old claim where it still holds, or the hold. | The case without an exemption must name r2 as its holdout. `StoppedRouterAndCAHoldOnlyTheKeysOfThatCAInAnOrder` has the old counts with a Pathseal peer. |
+| `RandomPackedUpdatesKeepOrderPerPrefix` kept every set | Weaker | [Its peer drops sets and requests them](bugs/random-packed-test-meets-dropped-set.md). |
+| `emergency_follows_retirement` counts from the revocation | Right: ending the routes at the request [lost them](failed-routers.md#emergencies) and gained nothing, since the newer key is valid as long. The bound ends 0.7 cycle after the request, and the routes' own expiry is 1.5 cycles after the first revocation. Two other cases keep the old bound for `key revoke`. | |
+| The black box's SLURM file allows any revoked key | Right. A scheduled revocation belongs in it if it preceded the withdrawal, and no command shows that. A check that allowed one only beside an emergency or lost writes failed several cases, one of them without a fault of the CA or the repository. `TestSLURMFilterOutlastsTheWithdrawalOfItsCertificate` checks that the others are omitted. The check had also begun to allow a repeated key. | No key may be repeated. |
+| The scenarios of retired routes, deleted with `skip_hung_routers` | Weaker: a drain that skips cut-off routers still leaves such routes. | `EmergencyWaitsForRetiredRoutes` and `RetiredRoutesSurviveAnOrderAndTheLossOfTheCA` get them that way. The other two tested only the setting. |
