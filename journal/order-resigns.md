@@ -8,7 +8,7 @@ At full size the routers switched 29 to 38 s after the order, and the last re-si
 
 A model of the preset's routing, with one re-sign for each received route, gives a router of the large island 78,000 verifications and a million routes. In a lab of 150 routers it matched
 the routes to 0.1%, and was a fifth below the verifications. By that model the profiled routers spent 11 µs on each necessary verification and 7 µs on each necessary signature, against
-3 to 4 µs and about 2 µs on a loaded machine of the same kind. So they did each two to three times. **That is inferred:** the run kept no counters.
+3 to 4 µs and 1 µs on a machine of the same kind. Allowing for slower cores, they did each two to three times. **That is inferred:** the run kept no counters.
 
 The postponement learnt the retiring keys from the probes. A key's probe starts after its switch, and passes the leader and two paced caches. The re-signs pass only routers.
 Until the probes arrived, each switch sent all routes through its router down the whole tree.
@@ -16,7 +16,7 @@ Until the probes arrived, each switch sent all routes through its router down th
 **Two wrong guesses.**
 
 - *Routes wait for the postponement's limit of 30 s.* With the timeout of 3,134 keys, no postponed route was left in the last 11 s before the limit, even on starved routers.
-- *Core routers are a serial bottleneck.* The router of the worst key spent 2.2 CPU s on all re-signs, and a stub with five sessions 4.4 s.
+- *Core routers are a serial bottleneck.* The router of the worst key spent 2.2 CPU s on all re-signs, and a stub with four sessions 4.4 s.
 
 ## Decision
 
