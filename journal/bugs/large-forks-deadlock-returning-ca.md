@@ -6,4 +6,4 @@ After a recovery, a model tester let a cache push 28 MB of lost commits. The CA 
 
 **Fix.** On that refusal it replays what waits through a second, temporary copy of the log, and pushes again. Its own view never lacks its decisions.
 
-**Tests.** `TestAuthorityReplaysAnotherForkToMakeRoomForItsOwn`. The tester's script is too heavy to keep.
+**Tests.** `TestAuthorityReplaysAnotherForkToMakeRoomForItsOwn`. The tester's script passed on real processes, and is too heavy to keep.
