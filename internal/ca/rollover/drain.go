@@ -223,7 +223,8 @@ func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string
 		}
 		return classifyDrain(evidence)
 	}
-	if evidence.DependentCount > 0 {
+	// With the fallback, each refresh of a stalled peer shows its routes again for a moment.
+	if evidence.DependentCount > 0 && !m.allowsDrainFallback(key) {
 		gate.drainedAt = time.Time{}
 	}
 	if deadline, result := m.computeDrainDeadline(r, key); evidence.HasMajorityAnswered() && !now.Before(deadline) &&

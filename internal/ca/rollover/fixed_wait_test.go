@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -65,4 +66,24 @@ func TestStageGateIsJudgedAgainAtTheSwitch(t *testing.T) {
 			h.checkPhase(id, api.PhaseDone)
 		})
 	}
+}
+
+func TestRefreshedRoutesOfAStalledPeerDoNotRestartTheFixedWaitOfARemovedRouter(t *testing.T) {
+	h := newHarness(t)
+	ski := h.router.SigningSKI
+	h.nonReportingCount, h.Policy.Decommissioned = 1, true
+	h.unreachable, h.router.SigningSKI = true, model.SKI{} // The reporting routers have no route under the key.
+	h.runSteps()
+	for range 2 {
+		h.checkPublished(ski, true)
+		h.runFor(testCycle*8/10, testCycle/10)
+		h.heldSKI = ski
+		h.runSteps()
+		h.heldSKI, h.blockedPhase, h.blockedEvidence = model.SKI{}, api.PhaseDrain, new(createOpenEvidence())
+		h.blockedEvidence.Quiescent = false // The changed answer needs another probe round.
+		h.runSteps()
+		h.blockedPhase, h.blockedEvidence = "", nil
+	}
+	h.runFor(testCycle/2, testCycle/10)
+	h.checkPublished(ski, false)
 }
