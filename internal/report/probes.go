@@ -35,6 +35,8 @@ type registeredProbe struct {
 	api.Probe
 	asn    uint32
 	number uint64
+	// priorityIndex is the probe's index among those of its network, of which the first has the highest priority.
+	priorityIndex int
 	// scope and islandIDs, which is sorted, refer to the latest snapshot.
 	scope                scope
 	islandIDs            []uint64
@@ -115,10 +117,12 @@ func (a *Aggregator) registerProbe(probe api.Probe, covered scope, now time.Time
 // the routers of its previous one. Probes beyond the limits are left out, so their gates stay closed until a later call finds capacity.
 func (a *Aggregator) SetProbes(asn uint32, gates []api.GateQuery, now, expiresAt time.Time) {
 	previous, next := a.drainProbes[asn], map[uint64]*registeredProbe{}
-	capacity := min(maxProbesPerNetwork, MaxProbeCount-a.probeCount+len(previous))
 	for _, gate := range gates {
-		if gate.Probe.ProbeRound == 0 || next[gate.Probe.ProbeRound] != nil || len(next) == capacity {
+		if gate.Probe.ProbeRound == 0 || next[gate.Probe.ProbeRound] != nil || len(next) == maxProbesPerNetwork {
 			continue
+		}
+		if a.probeCount-len(previous)+len(next) == MaxProbeCount && (!gate.Probe.Emergency || !a.evictProbe(asn, len(next))) {
+			break
 		}
 		if len(next) == 0 { // A later refresh would miss the probes of next.
 			a.refreshSnapshot(now)
@@ -130,6 +134,7 @@ func (a *Aggregator) SetProbes(asn uint32, gates []api.GateQuery, now, expiresAt
 			registered = a.registerProbeRound(previous, probe, routerID{asn, gate.Router}, now)
 		}
 		registered.expiresAt, a.nextExpiryAt = expiresAt, clock.SelectEarlier(a.nextExpiryAt, expiresAt)
+		registered.priorityIndex = len(next)
 		next[probe.ProbeRound] = registered
 	}
 	if !maps.Equal(previous, next) {
@@ -140,6 +145,30 @@ func (a *Aggregator) SetProbes(asn uint32, gates []api.GateQuery, now, expiresAt
 	if len(next) == 0 {
 		delete(a.drainProbes, asn)
 	}
+}
+
+// evictProbe frees capacity for an emergency's probe at priorityIndex of network asn. It removes another network's probe
+// of the lowest priority: one without an emergency, or else one with a higher index, so that networks get equal shares.
+func (r *probeRegistry) evictProbe(asn uint32, priorityIndex int) (hasEvicted bool) {
+	var evicted *registeredProbe
+	r.forEachProbe(func(other *registeredProbe) {
+		switch {
+		case other.asn == asn, other.CountOnly, other.Emergency && other.priorityIndex <= priorityIndex:
+		case evicted == nil, evicted.Emergency && !other.Emergency:
+			evicted = other
+		case evicted.Emergency == other.Emergency &&
+			cmp.Or(cmp.Compare(other.priorityIndex, evicted.priorityIndex), cmp.Compare(other.number, evicted.number)) > 0:
+			evicted = other
+		}
+	})
+	if evicted == nil {
+		return false
+	}
+	if delete(r.drainProbes[evicted.asn], evicted.ProbeRound); len(r.drainProbes[evicted.asn]) == 0 {
+		delete(r.drainProbes, evicted.asn)
+	}
+	r.probeCount--
+	return true
 }
 
 // registerProbeRound continues the same probe round with other flags, or the previous one, if it is among the network's probes.
