@@ -212,8 +212,9 @@ func (e *gateEvaluation) addRouterSet(named *[]api.BlockingRouter, count *int, r
 }
 
 // compareDelays orders first the routers that do not report, then those with routes under the key, and then those furthest behind.
+// Exempt routers come last.
 func (e *gateEvaluation) compareDelays(x, y uint) int {
-	order := compareMembership(&e.presences[presenceReporting], x, y)
+	order := cmp.Or(compareMembership(&e.presences[presenceExempt], x, y), compareMembership(&e.presences[presenceReporting], x, y))
 	if e.query.Probe.ProbeRound == 0 {
 		order = cmp.Or(order, e.reports.positions[x].Compare(e.reports.positions[y]))
 	} else {
@@ -254,6 +255,7 @@ func (e *gateEvaluation) addPendingRouters(pending *routerSet) (blocking *router
 	blocking = pending.Difference(e.selectSkipped())
 	e.addRouterSet(&evidence.BlockingRouters, &evidence.BlockingRouterCount, blocking, e.describeRouter)
 	e.addRouterSet(&evidence.Skipped, &evidence.SkippedCount, pending.Difference(blocking), e.describeRouter)
+	evidence.SkippedExemptCount += int(pending.IntersectionCardinality(&e.presences[presenceExempt]))
 	for slot := range blocking.Difference(&e.presences[presenceReporting]).EachSet() {
 		evidence.SilentCount++
 		evidence.SilentWait = max(evidence.SilentWait, e.bySlot[slot].lastReportAt.Add(e.cycle.FreshnessLimit()).Sub(e.now))

@@ -519,3 +519,19 @@ func TestNewLeaderAwaitsACutOffRouterWhoseSessionHasJustEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestEvidenceCountsTheExemptRoutersThatItCannotName(t *testing.T) {
+	const exemptCount = maxNamedBlockingRouters + 1
+	aggregator, routerList := NewAggregator(testCycle), enrolRouters("silent")
+	var exemptions []Exemption
+	for index := range exemptCount {
+		name := string(rune('a' + index))
+		routerList, exemptions = append(routerList, enrolRouters(name)...), append(exemptions, Exemption{64501, name, testStart.Add(time.Hour)})
+	}
+	aggregator.SetRouterList(routerList, testStart)
+	aggregator.SetExemptions(exemptions)
+	evidence := aggregator.EvaluateGate(testASN, api.GateQuery{Probe: testProbe}, testStart.Add(3*testCycle))
+	assert.Equal(t, exemptCount+1, evidence.SkippedCount)
+	assert.Equal(t, exemptCount, evidence.SkippedExemptCount)
+	assert.Equal(t, "silent", evidence.Skipped[0].Router)
+}

@@ -325,8 +325,6 @@ func (s *Server) scheduleCheck(hasUncheckedWaiters bool) {
 	})
 }
 
-func isEmergencyGate(gate api.GateQuery) bool { return gate.Emergency || gate.Probe.Emergency }
-
 func (s *Server) releaseOpenWaiters(now time.Time, includesScheduled bool) {
 	checkedCount, networks := &s.checkedCounts.emergency, maps.Keys(s.emergencyNetworks)
 	if includesScheduled {
@@ -361,7 +359,7 @@ func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateReques
 	}
 	wait := min(request.Wait, maxWait)
 	waiter := &gateWaiter{requester: caller, request: request, done: make(chan struct{})}
-	waiter.hasEmergency = slices.ContainsFunc(request.Gates, isEmergencyGate)
+	waiter.hasEmergency = slices.ContainsFunc(request.Gates, api.GateQuery.IsEmergency)
 	err := s.useAggregatorAs(asn, func(now time.Time) {
 		convertPreviousReleaseGates(request.Gates, s.areIslandsDisabled)
 		s.registerRequest(asn, request, now, now.Add(wait+s.cycle))

@@ -54,18 +54,14 @@ func (m *member) reconcileOutputs(events []api.KeyEvent, now time.Time) {
 }
 
 func (m *member) reconcileGates(routers []*managedRouter, now time.Time) {
-	var emergencyGates, otherGates []api.GateQuery
+	var gates []api.GateQuery
+	hasEmergency := false
 	for _, router := range routers {
-		if gates := router.machine.ListGates(now); router.machine.HasExpeditedEmergency() {
-			emergencyGates = append(emergencyGates, gates...)
-		} else {
-			otherGates = append(otherGates, gates...)
-		}
+		routerGates := router.machine.ListGates(now)
+		gates, hasEmergency = append(gates, routerGates...), hasEmergency || len(routerGates) > 0 && router.machine.HasExpeditedEmergency()
 	}
-	// Emergencies come first, because the repository admits a limited number of probes in request.
-	gates := slices.Compact(slices.Concat(emergencyGates, otherGates))
 	request := gateRequest{
-		gates: gates[:min(len(gates), report.MaxGateCount)], hasEmergency: len(emergencyGates) > 0,
+		gates: selectGates(gates), hasEmergency: hasEmergency,
 		silenceTimeout: m.loaded.SilenceTimeout.Duration(), externalRouters: []report.ExternalRouter{},
 	}
 	for _, router := range routers {
@@ -77,6 +73,29 @@ func (m *member) reconcileGates(routers []*managedRouter, now time.Time) {
 	if !reflect.DeepEqual(m.gates.requests.loadValue(), request) {
 		m.gates.requests.storeValue(request)
 	}
+}
+
+// selectGates returns at most report.MaxGateCount distinct gates, in the order in which the repository admits their probes.
+// Those of emergencies come first, and within each class the purges last, because no switch or revocation waits for them.
+func selectGates(gates []api.GateQuery) []api.GateQuery {
+	var byPriority [4][]api.GateQuery
+	listedPurges := map[api.GateQuery]bool{}
+	for _, gate := range gates {
+		priority := 0
+		if !gate.IsEmergency() {
+			priority = 2
+		}
+		if gate.FreshOnly {
+			if listedPurges[gate] {
+				continue
+			}
+			listedPurges[gate] = true
+			priority++
+		}
+		byPriority[priority] = append(byPriority[priority], gate)
+	}
+	gates = slices.Concat(byPriority[:]...)
+	return gates[:min(len(gates), report.MaxGateCount)]
 }
 
 func (m *member) applyEvidence(ctx context.Context, gates []api.GateQuery, evidence []api.GateEvidence) {

@@ -178,7 +178,9 @@ func (m *Machine) needsFullEvidence(r *Rollover, key *Key) bool {
 // hasFullEvidence reports whether a drain gate without blocking routers has skipped only exempt ones, and covers a signer that may use key.
 func (m *Machine) hasFullEvidence(r *Rollover, evidence api.GateEvidence) bool {
 	isAwaited := func(router api.BlockingRouter) bool { return router.Cause != api.CauseExempt }
-	return evidence.SkippedCount == len(evidence.Skipped) && !slices.ContainsFunc(evidence.Skipped, isAwaited) &&
+	// A leader of release 0.4 only names exempt routers.
+	areAllNamedExempt := evidence.SkippedCount == len(evidence.Skipped) && !slices.ContainsFunc(evidence.Skipped, isAwaited)
+	return (evidence.SkippedCount == evidence.SkippedExemptCount || areAllNamedExempt) &&
 		(!m.Policy.HasStandardView || !m.hasMissedSwitch(r))
 }
 

@@ -72,6 +72,19 @@ func TestOrderedDrainSkipsAnExemptRouter(t *testing.T) {
 	h.checkPublished(h.oldSKI, false)
 }
 
+func TestOrderedDrainSkipsUnnamedRoutersOnlyIfAllAreExempt(t *testing.T) {
+	const skippedCount = 17
+	for exemptCount, isPublished := range map[int]bool{skippedCount: false, skippedCount - 1: true, 0: true} { // Release 0.4 sends 0.
+		h := newOrderHarness(t)
+		evidence := createOpenEvidence()
+		evidence.Skipped = []api.BlockingRouter{{Cause: api.CauseExempt}}
+		evidence.SkippedCount, evidence.SkippedExemptCount = skippedCount, exemptCount
+		h.blockedPhase, h.blockedEvidence = api.PhaseDrain, &evidence
+		h.followLedger()
+		h.checkPublished(h.oldSKI, isPublished)
+	}
+}
+
 func TestOrderKeepsTheOfferedKeyOfARouterThatStopsAnswering(t *testing.T) {
 	h := newOrderHarness(t)
 	h.blockedPhase = api.PhaseSwitch

@@ -36,6 +36,9 @@ type GateQuery struct {
 	Signer string `json:"signer,omitempty"`
 }
 
+// IsEmergency reports whether an emergency that is not part of an order waits for the gate.
+func (q GateQuery) IsEmergency() bool { return q.Emergency || q.Probe.Emergency }
+
 // GateEvidence answers a GateQuery. It covers the routers that the gate covers.
 type GateEvidence struct {
 	// BlockingRouterCount counts the routers that keep the gate closed; BlockingRouters names the first few.
@@ -64,6 +67,8 @@ type GateEvidence struct {
 	// SkippedCount counts the routers that have not passed and that the gate does not wait for; Skipped names the first few.
 	SkippedCount int              `json:"skipped_count,omitempty"`
 	Skipped      []BlockingRouter `json:"skipped,omitempty"`
+	// SkippedExemptCount counts the skipped routers with CauseExempt. It is 0 from a leader of release 0.4.
+	SkippedExemptCount int `json:"skipped_exempt_count,omitempty"`
 	// EnrolledCount counts the routers that can report, and ReportedCount those of them whose latest report is at most two cycles old.
 	EnrolledCount int `json:"enrolled_count,omitempty"`
 	ReportedCount int `json:"reported_count,omitempty"`
