@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -36,6 +37,9 @@ func (s *simulation) checkProcess(process *simulatedCA) {
 			"a key is shown as revoked and is not on the CRL")
 	}
 	for _, r := range machine.Rollovers {
+		if deadline := r.StageDeadline.UnixNano(); !r.StageDeadline.IsZero() {
+			s.stagePublicationTimes[deadline] = cmp.Or(s.stagePublicationTimes[deadline], s.publicationTimes[r.NewSKI])
+		}
 		if emergency := s.emergencies[r.ID]; r.Durable && emergency != nil && !emergency.isAcknowledged {
 			emergency.isAcknowledged = true
 			s.counts[countEmergencies]++
@@ -80,9 +84,8 @@ func (s *simulation) checkPublication(key *Key) {
 	s.checkInvariant(s.quarantinedAt.IsZero() || !issuedAt.After(s.quarantinedAt), "a key was issued and published during a quarantine")
 }
 
-// checkSwitch checks the stage gate: outside emergencies, every view holds a key before its delivery,
-// unless the key was published two cycles ago, so that any view without it is stale.
-// That exception does not apply to a scheduled rollover while the owner holds a published key.
+// checkSwitch checks the stage gate: every view holds a key before its delivery, unless that rollover's stage has timed out.
+// While the owner holds a published key, a scheduled or ordered rollover has no timeout but that of isOrderSwitchDue.
 func (s *simulation) checkSwitch(machine *Machine) {
 	r := machine.findRolloverInPhase(api.PhaseSwitch)
 	if r == nil || s.switchedSKIs[r.NewSKI] {
@@ -94,7 +97,7 @@ func (s *simulation) checkSwitch(machine *Machine) {
 		return s.repository.hasKey(ski) && (!isRecorded || key.Cause != ledger.CauseFederation)
 	}
 	holdsPublishedKey := isUsable(s.ownerStatus.DeliveredSKI) || isUsable(s.ownerStatus.SigningSKI)
-	if s.isOrderSwitchDue(machine) {
+	if s.isOrderSwitchDue(machine, r.NewSKI) {
 		return
 	}
 	isStrict := r.isOrdered() || !r.Emergency && r.Actor != ActorRecovery
@@ -104,15 +107,29 @@ func (s *simulation) checkSwitch(machine *Machine) {
 			s.checkInvariant(router.view.hasKey(r.NewSKI), "switch to a key that a view lacks, although the owner has a usable key")
 		}
 	}
-	if r.Emergency || !r.StageDeadline.IsZero() || s.routerFaults { // The router may have missed an emergency's own switch.
+	if s.routerFaults {
 		return
 	}
 	s.counts[countSwitches]++
-	hasTimedOut := s.now.Sub(s.publicationTimes[r.NewSKI]) >= 2*testCycle
+	hasTimedOut := s.hasStageTimedOut(machine, r)
 	for _, router := range s.routers {
 		// A successor may have revoked the key of a superseded process.
 		s.checkInvariant(router.view.hasKey(r.NewSKI) || hasTimedOut || !s.repository.hasKey(r.NewSKI), "switch to a key that a view lacks")
 	}
+}
+
+// hasStageTimedOut allows two cycles from the key's publication, after which any view without it is stale. An expedited emergency,
+// and a rollover that makes up for the switch of one, get a tenth of a cycle, which neither a repeated request nor the
+// replacement of the standby postpones. An emergency waits as long for the acknowledgement of its publication.
+func (s *simulation) hasStageTimedOut(machine *Machine, r *Rollover) bool {
+	hasMissedSwitch := func(other *Rollover) bool { return other.isExpedited() && other.SwitchResult == api.SwitchUnreachable }
+	switch {
+	case r.Emergency && !machine.FindKey(r.NewSKI).IsAcknowledged():
+		return s.now.Sub(cmp.Or(r.firstStartedAt, r.StartedAt)) >= testCycle/10
+	case !r.isExpedited() && !slices.ContainsFunc(machine.Rollovers, hasMissedSwitch):
+		return s.now.Sub(s.publicationTimes[r.NewSKI]) >= 2*testCycle
+	}
+	return s.now.Sub(clock.SelectEarliestSet(s.publicationTimes[r.NewSKI], s.stagePublicationTimes[r.StageDeadline.UnixNano()])) >= testCycle/10
 }
 
 // knowsHistory reports whether the process can know that no other process has delivered the key ski.
@@ -152,7 +169,7 @@ func (s *simulation) checkEvent(process *simulatedCA, event api.KeyEvent) {
 	}
 	switch {
 	case event.Type == api.EventGateOverridden:
-		s.checkInvariant(s.isOrderSwitchDue(process.machine), "a gate was overridden")
+		s.checkInvariant(s.isOrderSwitchDue(process.machine, event.SKI), "a gate was overridden")
 	case event.Type == api.EventRevocationRequested && process.machine.FindKey(event.SKI).RevokedBy.IsOrdered && process == s.holder:
 		s.checkOrderedRevocation(process.machine.FindKey(event.SKI))
 	case event.Type == api.EventRolloverStarted && event.Emergency:

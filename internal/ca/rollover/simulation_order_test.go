@@ -3,7 +3,6 @@ package rollover
 import (
 	"fmt"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -131,11 +131,14 @@ func (s *simulation) isOlderThanOrder(key *Key) bool {
 	return key != nil && !key.ExpiresAt.Add(-CertificateLifetime).After(s.order.Request.At)
 }
 
-// isOrderSwitchDue reports whether the machine must switch now to precede the signing stop of a key that the order covers.
-func (s *simulation) isOrderSwitchDue(machine *Machine) bool {
-	return s.order != nil && !s.now.Before(s.order.Deadline.Add(-testCycle*8/10)) && slices.ContainsFunc(machine.Keys, func(key *Key) bool {
-		return key.isUnrevoked() && s.isOlderThanOrder(key) || machine.HasEmergency()
-	})
+// isOrderSwitchDue reports whether the order's signing stop forces the switch to newSKI: that of the order's own rollover, or one from
+// a key that the order covers. Even then, newSKI gets the stage of an expedited emergency.
+func (s *simulation) isOrderSwitchDue(machine *Machine, newSKI model.SKI) bool {
+	if s.order == nil || s.now.Before(s.order.Deadline.Add(-testCycle*8/10)) || s.now.Sub(s.publicationTimes[newSKI]) < testCycle/10 {
+		return false
+	}
+	return s.isOlderThanOrder(machine.findDeliveredKey()) ||
+		findFirst(machine.Rollovers, func(r *Rollover) bool { return r.isOrdered() && r.NewSKI == newSKI }) != nil
 }
 
 // checkOrderedRevocation checks that the order covers key, and that before its deadline no route depends on it.

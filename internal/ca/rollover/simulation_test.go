@@ -165,8 +165,10 @@ type simulation struct {
 	deliveredSKIs    []model.SKI
 	switchedSKIs     map[model.SKI]bool
 	publicationTimes map[model.SKI]time.Time
-	activationTimes  map[model.SKI]time.Time
-	emergencies      map[string]*simulatedEmergency
+	// stagePublicationTimes holds, by Rollover.StageDeadline, the publication time of the first key that was staged until then.
+	stagePublicationTimes map[int64]time.Time
+	activationTimes       map[model.SKI]time.Time
+	emergencies           map[string]*simulatedEmergency
 	// quarantinedAt is when a quarantine was acknowledged, or zero if a later request may lift it.
 	quarantinedAt, liftRequestedAt time.Time
 
@@ -179,7 +181,8 @@ func newSimulation(seed uint64) *simulation {
 		random: rand.New(rand.NewPCG(seed, 0)), now: testStart,
 		repository:   &simulatedView{position: model.Position{Epoch: 1, Serial: 1}, revoked: map[string]bool{}},
 		switchedSKIs: map[model.SKI]bool{}, activationTimes: map[model.SKI]time.Time{}, emergencies: map[string]*simulatedEmergency{},
-		publicationTimes: map[model.SKI]time.Time{},
+		publicationTimes:      map[model.SKI]time.Time{},
+		stagePublicationTimes: map[int64]time.Time{},
 	}
 	s.maxMessageDelay, s.maxUpdateDelay = s.drawDuration(testCycle/5), s.drawDuration(3*testCycle)
 	s.lossProbability = s.random.Float64() / 10
