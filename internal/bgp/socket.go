@@ -59,22 +59,14 @@ func getQueueLength(socket syscall.RawConn, request uint) (uint64, error) {
 	return uint64(length), err
 }
 
-func getTCPInfo(socket syscall.RawConn) (info *unix.TCPInfo, err error) {
-	err = controlSocket(socket, func(descriptor int) (err error) {
-		info, err = host.GetTCPInfo(descriptor)
-		return os.NewSyscallError("getsockopt TCP_INFO", err)
-	})
-	return info, err
-}
-
 // isClosedByPeer reports whether the kernel has received a FIN or a reset. It is also true for a closed socket.
 func isClosedByPeer(socket syscall.RawConn) bool {
-	info, err := getTCPInfo(socket)
+	info, err := host.ReadTCPInfo(socket)
 	return err != nil || info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE
 }
 
 func getAcknowledgedByteCount(socket syscall.RawConn) (uint64, error) {
-	info, err := getTCPInfo(socket)
+	info, err := host.ReadTCPInfo(socket)
 	if err != nil {
 		return 0, err
 	}

@@ -223,8 +223,7 @@ func (r *replica) serveLedgerSummary(writer http.ResponseWriter, request *http.R
 	var content bytes.Buffer
 	err = gob.NewEncoder(&content).Encode(summary)
 	if err == nil {
-		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
-		writeContent(writer, "application/octet-stream", content.Bytes())
+		writeContent(deadlineRenewingWriter{writer}, "application/octet-stream", content.Bytes())
 	}
 	return err
 }

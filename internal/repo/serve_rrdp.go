@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"encoding/xml"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -98,12 +100,18 @@ func writeDocument(writer http.ResponseWriter, content document, isAuthenticated
 	_ = content.Encode(writer) // A failure means that the client disconnected.
 }
 
-// deadlineRenewingWriter applies transferTimeout to each write instead of the whole response.
+// deadlineRenewingWriter applies transferTimeout to a lack of progress instead of the whole response.
 type deadlineRenewingWriter struct{ http.ResponseWriter }
 
 func (w deadlineRenewingWriter) Write(data []byte) (int, error) {
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(transferTimeout))
-	return w.ResponseWriter.Write(data)
+	response := struct {
+		io.Writer
+		*http.ResponseController
+	}{w.ResponseWriter, http.NewResponseController(w.ResponseWriter)}
+	if err := host.WriteWithIdleTimeout(response, data, transferTimeout); err != nil {
+		return 0, err
+	}
+	return len(data), nil
 }
 
 func (s *rrdpServer) serveTrustAnchor(writer http.ResponseWriter, request *http.Request) error {

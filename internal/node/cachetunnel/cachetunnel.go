@@ -30,8 +30,11 @@ const (
 )
 
 const (
-	maxWriteBytes = 256 << 10
-	maxReadBytes  = 16 << 10
+	// The router sees no progress within a request, so its size follows the link's speed, for a duration near targetWriteDuration.
+	minWriteBytes       = 16 << 10
+	maxWriteBytes       = 256 << 10
+	targetWriteDuration = time.Second
+	maxReadBytes        = 16 << 10
 	// maxWait bounds how long the router holds a request, and requestTimeout how long the CA waits for the response.
 	maxWait        = 20 * time.Second
 	requestTimeout = maxWait + 10*time.Second
@@ -117,11 +120,16 @@ func Carry(ctx context.Context, send SendFunc, cache net.Conn) error {
 			return err
 		})
 	})
-	buffer := make([]byte, maxWriteBytes)
+	buffer, limit := make([]byte, maxWriteBytes), minWriteBytes
 	repeat(func() error {
-		byteCount, err := cache.Read(buffer)
-		if byteCount > 0 {
+		byteCount, err := cache.Read(buffer[:limit])
+		if startedAt := time.Now(); byteCount > 0 {
 			_, err = post(ctx, requestTimeout, pathWrite, buffer[:byteCount])
+			if duration := time.Since(startedAt); duration > 2*targetWriteDuration {
+				limit = max(limit/2, minWriteBytes)
+			} else if duration < targetWriteDuration && byteCount == limit {
+				limit = min(limit*2, maxWriteBytes)
+			}
 		}
 		return err
 	})
@@ -131,7 +139,5 @@ func Carry(ctx context.Context, send SendFunc, cache net.Conn) error {
 }
 
 func writeAll(connection net.Conn, data []byte) error {
-	_ = connection.SetWriteDeadline(time.Now().Add(maxWait)) // The write reports a closed connection.
-	_, err := connection.Write(data)
-	return err
+	return host.WriteWithIdleTimeout(connection, data, maxWait)
 }

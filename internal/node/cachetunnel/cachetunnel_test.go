@@ -12,11 +12,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -136,4 +138,28 @@ func TestCacheChoosesNoHostThatTheReplicaHasNotSeen(t *testing.T) {
 	}
 	require.Empty(t, SelectAddresses([]string{"192.0.2.1:323"}, nil))
 	require.Equal(t, []string{"127.0.0.2:323"}, SelectAddresses([]string{"127.0.0.2:323"}, []string{"127.0.0.1"}))
+}
+
+func TestTunnelAdaptsItsRequestsToTheLinkSpeed(t *testing.T) {
+	for bytesPerSecond, expectedMaxBytes := range map[int]int{5000: minWriteBytes, 10 << 20: maxWriteBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			cache, dialled := net.Pipe()
+			go func() {
+				_, _ = cache.Write(make([]byte, 4*maxWriteBytes))
+				_ = cache.Close()
+			}()
+			maxBytes := 0
+			err := Carry(t.Context(), func(ctx context.Context, _, path string, input, _ any) error {
+				if byteCount := len(input.(message).Data); path == pathRead {
+					clock.Sleep(ctx, maxWait)
+				} else {
+					maxBytes = max(maxBytes, byteCount)
+					clock.Sleep(ctx, time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond))
+				}
+				return ctx.Err()
+			}, dialled)
+			require.ErrorIs(t, err, io.EOF)
+			require.Equal(t, expectedMaxBytes, maxBytes)
+		})
+	}
 }

@@ -221,11 +221,7 @@ func (m *Monitor) serveStation(ctx context.Context, socket host.Conn, settings C
 			remaining.stopWatching(tx)
 		}
 	})
-	writeMessages := func(messages []byte) error {
-		_ = socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // A closed socket fails the write.
-		_, err := socket.Write(messages)
-		return err
-	}
+	writeMessages := func(messages []byte) error { return host.WriteWithIdleTimeout(socket, messages, writeTimeout) }
 	for err := writeMessages(m.initiation); ; {
 		if err != nil {
 			return err

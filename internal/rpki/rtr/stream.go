@@ -13,11 +13,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-// computeTimeout returns the limit of a handshake, of one write and of a pause within a response.
+// computeTimeout returns the limit of a handshake, of a write without progress and of a pause within a response.
 func computeTimeout(cycle time.Duration) time.Duration {
 	return min(max(cycle, 5*time.Second), 30*time.Second)
 }
@@ -105,10 +106,7 @@ func (s *stream) flushOutput(output *encoder) error {
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if err := s.connection.SetWriteDeadline(time.Now().Add(s.raiseTimeout(s.writeTimeout))); err != nil {
-		return err
-	}
-	_, err := s.connection.Write(s.addRenewedChain(output.buffer))
+	err := host.WriteWithIdleTimeout(s.connection, s.addRenewedChain(output.buffer), s.raiseTimeout(s.writeTimeout))
 	output.buffer = output.buffer[:0]
 	return err
 }
