@@ -9,6 +9,7 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/retry"
 )
 
@@ -52,6 +53,8 @@ type peerMachine struct {
 	// connection that waits for the handler of the previous session to return.
 	openSent, openConfirm, successor *handshake
 	session                          *Session
+	// cancelRelease, unless nil, ends the wait for the peer to read the latest session's NOTIFICATION.
+	cancelRelease context.CancelFunc
 	// openConfirmEnded is closed after the eventKeepaliveReceived of openConfirm.
 	openConfirmEnded chan struct{}
 	// isDropPending is true if retained routes are to be dropped when the handler of session returns.
@@ -318,11 +321,20 @@ func (m *peerMachine) establishSession(h *handshake) error {
 	m.peer.setSession(session)
 	m.peer.setState(StateEstablished, false)
 	m.peer.logger.Info("BGP session established", "router_id", session.RemoteID)
+	if m.cancelRelease != nil {
+		m.cancelRelease()
+	}
+	releaseContext, cancelRelease := context.WithCancel(m.peer.speaker.ctx)
+	m.cancelRelease = cancelRelease
 	m.workers.Go(func() {
 		m.bfd.watchSession(session)
 		session.Close(m.peer.handler.Serve(session))
 		m.peer.sendEvent(peerEvent{kind: eventServeReturned})
-		session.releaseConnection()
+		m.peer.speaker.goroutines.Go(func() { // It can outlast the peer.
+			defer cancelRelease()
+			session.releaseConnection(releaseContext)
+		})
+		clock.Sleep(releaseContext, notificationTimeout)
 	})
 	return nil
 }

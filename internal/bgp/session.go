@@ -2,6 +2,7 @@ package bgp
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -14,8 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/base/host"
 )
 
-// notificationTimeout bounds the delivery of a NOTIFICATION to a peer that
-// does not read.
+// notificationTimeout is how long anything waits for the delivery of a NOTIFICATION to a peer that does not read.
 const notificationTimeout = time.Second
 
 var errSessionClosed = errors.New("session closed locally")
@@ -41,10 +41,8 @@ type Session struct {
 	connection   host.Conn
 	socket       syscall.RawConn
 	sendHoldTime time.Duration
-	// finalWriteTimeout is notificationTimeout, except in tests.
-	finalWriteTimeout time.Duration
-	hasMarkers        bool
-	startedAt         time.Time
+	hasMarkers   bool
+	startedAt    time.Time
 	// activeAt is the time of the last recordActivity, relative to startedAt.
 	activeAt atomic.Int64
 
@@ -68,25 +66,24 @@ func startSession(h *handshake, sendHoldTime time.Duration) (*Session, error) {
 		return nil, err
 	}
 	s := &Session{
-		Local:             h.local.capabilities,
-		Remote:            h.remote.capabilities,
-		Encoding:          Encoding{FourByteASN: h.remote.fourByteASN, Internal: h.local.asn == h.remote.asn},
-		RemoteID:          h.remote.routerID,
-		LocalAddress:      getHostAddress(h.connection.LocalAddr()),
-		RemoteAddress:     getHostAddress(h.connection.RemoteAddr()),
-		InterfaceIndex:    h.interfaceIndex,
-		Features:          h.local.capabilities.Features & h.remote.capabilities.Features,
-		AcceptsRefresh:    h.remote.hasRouteRefresh,
-		HoldTime:          min(h.local.holdTime, h.remote.holdTime),
-		Opening:           h.describeOpening(),
-		connection:        h.connection,
-		socket:            socket,
-		sendHoldTime:      sendHoldTime,
-		finalWriteTimeout: notificationTimeout,
-		hasMarkers:        h.local.capabilities.Markers && h.remote.capabilities.Markers,
-		startedAt:         time.Now(),
-		done:              make(chan struct{}),
-		controlStopped:    make(chan struct{}),
+		Local:          h.local.capabilities,
+		Remote:         h.remote.capabilities,
+		Encoding:       Encoding{FourByteASN: h.remote.fourByteASN, Internal: h.local.asn == h.remote.asn},
+		RemoteID:       h.remote.routerID,
+		LocalAddress:   getHostAddress(h.connection.LocalAddr()),
+		RemoteAddress:  getHostAddress(h.connection.RemoteAddr()),
+		InterfaceIndex: h.interfaceIndex,
+		Features:       h.local.capabilities.Features & h.remote.capabilities.Features,
+		AcceptsRefresh: h.remote.hasRouteRefresh,
+		HoldTime:       min(h.local.holdTime, h.remote.holdTime),
+		Opening:        h.describeOpening(),
+		connection:     h.connection,
+		socket:         socket,
+		sendHoldTime:   sendHoldTime,
+		hasMarkers:     h.local.capabilities.Markers && h.remote.capabilities.Markers,
+		startedAt:      time.Now(),
+		done:           make(chan struct{}),
+		controlStopped: make(chan struct{}),
 	}
 	for family := range FamilyCount {
 		s.Encoding.BGPsec[family] = s.Local.BGPsecReceive[family] && s.Remote.BGPsecSend[family]
@@ -158,19 +155,26 @@ func (s *Session) Err() error {
 	}
 }
 
-// releaseConnection closes the socket after Close, once the handler has returned.
-func (s *Session) releaseConnection() {
+// releaseConnection closes the socket after Close, once the handler has returned. It discards input until the peer closes its side,
+// because closing with unread input would reset the connection, which can lose the NOTIFICATION. A peer that misses a Cease retains
+// the routes, so until ctx ends a Cease gets the send hold time, like other output.
+func (s *Session) releaseConnection(ctx context.Context) {
+	closeConnection := func() { _ = s.connection.Close() }
+	defer closeConnection()
+	deadline := time.Now().Add(notificationTimeout)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Until(deadline), closeConnection) })
+	if notification := findOutgoingNotification(s.Err()); notification != nil && notification.Code == CodeCease {
+		defer host.WatchOutputProgress(s.socket, s.sendHoldTime, cancel)()
+	} else {
+		cancel()
+	}
+	s.input.uncountBuffer()
+	if s.connection.SetReadDeadline(time.Time{}) == nil {
+		_, _ = io.Copy(io.Discard, s.connection)
+	}
+	cancel()
 	<-s.controlStopped
 	s.stopSendHoldTimer()
-	s.input.uncountBuffer()
-	drainAndClose(s.connection)
-}
-
-// drainAndClose discards input until the peer closes its side. Closing with
-// unread input would reset the connection, which can lose a NOTIFICATION.
-func drainAndClose(connection host.Conn) {
-	if connection.SetReadDeadline(time.Now().Add(notificationTimeout)) == nil {
-		_, _ = io.Copy(io.Discard, connection)
-	}
-	_ = connection.Close()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,7 +42,6 @@ func TestResetWithoutANotificationEndsTheSessionGracefully(t *testing.T) {
 func TestCloseInterruptsABlockedWriteAndStillCompletesItsMessages(t *testing.T) {
 	t.Parallel()
 	connection, session := newRawPeer(t, PeerConfig{}, fullCapabilities).establishSession(t)
-	session.finalWriteTimeout = 2 * testTimeout
 	output := bytes.Repeat(AppendWithdrawals(nil, makePrefixes(IPv4, 1000)), 4000)
 	result := make(chan error, 1)
 	go func() { result <- session.Write(output) }()
@@ -51,6 +51,41 @@ func TestCloseInterruptsABlockedWriteAndStillCompletesItsMessages(t *testing.T) 
 	requireNotification(t, testutil.ReceiveValue(t, testTimeout, result), CodeCease, CeaseBFDDown)
 	received := testutil.Must(io.ReadAll(connection))
 	require.True(t, bytes.Equal(cease.AppendMessage(output)[1:], received))
+}
+
+func TestStalledPeerGetsTheCeaseAfterItsRemoval(t *testing.T) {
+	t.Parallel()
+	raw := newRawPeer(t, PeerConfig{}, fullCapabilities)
+	connection, session := raw.establishSession(t)
+	output := bytes.Repeat(AppendWithdrawals(nil, makePrefixes(IPv4, 1000)), 4000)
+	go func() { _ = session.Write(output) }()
+	testutil.Must(connection.Read(make([]byte, 1)))
+	raw.peer.Close() // It returns after notificationTimeout.
+	time.Sleep(notificationTimeout)
+	testutil.Must(connection.Write(keepaliveMessage))
+	received := testutil.Must(io.ReadAll(connection))
+	require.True(t, bytes.Equal(findOutgoingNotification(session.Err()).AppendMessage(output)[1:], received))
+}
+
+func TestUnreadCeaseKeepsTheConnectionOnlyUntilALimit(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		sendHoldTime time.Duration
+		reachLimit   func(*testing.T, *rawPeer)
+	}{
+		"send hold time": {time.Second, func(*testing.T, *rawPeer) {}},
+		"next session":   {time.Hour, func(t *testing.T, raw *rawPeer) { raw.establishSession(t) }},
+		"speaker closed": {time.Hour, func(_ *testing.T, raw *rawPeer) { raw.speaker.Close() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			raw := newRawPeer(t, PeerConfig{SendHoldTime: test.sendHoldTime}, fullCapabilities)
+			_, session := raw.establishSession(t)
+			session.Close(&Notification{Code: CodeCease, Subcode: CeaseAdministrativeShutdown})
+			test.reachLimit(t, raw)
+			testutil.WaitUntil(t, testTimeout, "the socket is closed", func() bool { return session.socket.Control(func(uintptr) {}) != nil })
+		})
+	}
 }
 
 func TestFailureAfterAConnectionLossReplacesTheCloseReason(t *testing.T) {

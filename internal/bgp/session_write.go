@@ -138,7 +138,7 @@ func (s *Session) sendFinalOutput(notification *Notification) {
 	remainder, hasFailed := out.control, out.hasFailed
 	out.control, out.hasFailed = nil, true
 	out.writeMutex.Unlock()
-	if !hasFailed && s.connection.SetWriteDeadline(time.Now().Add(s.finalWriteTimeout)) == nil {
+	if !hasFailed && s.connection.SetWriteDeadline(time.Time{}) == nil { // releaseConnection ends the write.
 		_, _ = s.connection.Write(notification.AppendMessage(remainder))
 	}
 	_ = s.connection.CloseWrite()
