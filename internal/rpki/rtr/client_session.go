@@ -45,6 +45,9 @@ func (s *clientSession) pollCache() error {
 	}
 	for {
 		update, err := s.queryCache()
+		if err == nil && s.client.base == nil {
+			update, err = s.confirmFirstUpdate(update)
+		}
 		delay := s.client.retryDelay
 		switch {
 		case hasCode(err, CodeNoDataAvailable):
@@ -72,6 +75,18 @@ func (s *clientSession) pollCache() error {
 			return errVersionRetry
 		}
 	}
+}
+
+// confirmFirstUpdate queries again if update may be a stale cache's withdrawal for another process at this address, which has
+// equal Refresh and Retry Intervals and a shortened Expire Interval. That cache then answers No Data Available.
+func (s *clientSession) confirmFirstUpdate(update *Update) (*Update, error) {
+	if s.extended || update.Keys.Len() == 0 || update.refreshInterval != update.retryInterval ||
+		update.ExpireInterval >= expireSeconds*time.Second {
+		return update, nil
+	}
+	s.client.base = update
+	defer func() { s.client.base = nil }()
+	return s.queryCache()
 }
 
 // queryChecksPerTimeout bounds how often Client.RequestQuery causes a query within one refresh timeout.

@@ -3,6 +3,7 @@ package rtr
 import (
 	"net"
 	"slices"
+	"sync"
 )
 
 // findStaleRevocation returns the stale data if its answer to query withdraws a revoked key from the router, and otherwise nil.
@@ -24,6 +25,7 @@ func (s *serverSession) findStaleRevocation(query pdu) *snapshot {
 		return nil
 	}
 	if s.heldKeys == nil {
+		s.useAddressKeys(func(entry *addressKeys) { entry.takeKeys() }) // The router has named its data, and needs no entry.
 		s.heldKeys = current.Keys
 	}
 	if current.Revocations != nil && slices.ContainsFunc(changes.keys, func(change keyChange) bool {
@@ -34,26 +36,60 @@ func (s *serverSession) findStaleRevocation(query pdu) *snapshot {
 	return nil
 }
 
-// shareHeldKeys carries s.heldKeys over a reconnection. After No Data Available a router sends only Reset Queries
-// (RFC 8210 section 8.4), which name no earlier data.
-func (s *serverSession) shareHeldKeys() {
-	remote, isTCP := s.connection.RemoteAddr().(*net.TCPAddr)
-	if !isTCP {
-		return
-	}
-	address := remote.AddrPort().Addr()
-	if s.heldKeys != nil {
-		s.server.heldKeysByAddress.Store(address, s.heldKeys)
-	} else if keys, isFound := s.server.heldKeysByAddress.Load(address); isFound {
-		s.heldKeys = keys.([]Key)
+// maxDisconnectedRouterCount bounds addressKeys.disconnected.
+const maxDisconnectedRouterCount = 64
+
+// addressKeys carries serverSession.heldKeys over the reconnections of the routers at one source address. After No Data Available
+// a router sends only Reset Queries (RFC 8210 section 8.4), which name no earlier data.
+type addressKeys struct {
+	mutex sync.Mutex
+	// disconnected has an entry for each router whose session has ended, oldest first. A new session takes one.
+	disconnected [][]Key
+	// latest is for a router whose earlier session has not ended yet at the server.
+	latest []Key
+}
+
+// useAddressKeys calls use with the locked entry of the session's source address.
+func (s *serverSession) useAddressKeys(use func(*addressKeys)) {
+	if remote, isTCP := s.connection.RemoteAddr().(*net.TCPAddr); isTCP {
+		stored, _ := s.server.heldKeysByAddress.LoadOrStore(remote.AddrPort().Addr(), &addressKeys{})
+		entry := stored.(*addressKeys)
+		entry.mutex.Lock()
+		defer entry.mutex.Unlock()
+		use(entry)
 	}
 }
 
-// shareHeldKeysAtClose covers a connection that ends between No Data Available and the first Reset Query.
+// takeKeys returns the keys that the router of a new session may hold, or nil.
+func (a *addressKeys) takeKeys() []Key {
+	if len(a.disconnected) == 0 {
+		return a.latest
+	}
+	keys := a.disconnected[0]
+	a.disconnected = slices.Delete(a.disconnected, 0, 1)
+	return keys
+}
+
+// shareHeldKeys gives a new session the keys of an earlier one, and otherwise stores s.heldKeys for a later one.
+func (s *serverSession) shareHeldKeys() {
+	s.useAddressKeys(func(entry *addressKeys) {
+		if s.heldKeys == nil {
+			s.heldKeys = entry.takeKeys()
+		} else {
+			entry.latest = s.heldKeys
+		}
+	})
+}
+
+// shareHeldKeysAtClose stores s.heldKeys if the router has had No Data Available.
 func (s *serverSession) shareHeldKeysAtClose() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.sentSnapshot == nil && s.heldKeys != nil && s.getSnapshot() == nil {
-		s.shareHeldKeys()
+		s.useAddressKeys(func(entry *addressKeys) {
+			if entry.latest = s.heldKeys; len(entry.disconnected) < maxDisconnectedRouterCount {
+				entry.disconnected = append(entry.disconnected, s.heldKeys)
+			}
+		})
 	}
 }
