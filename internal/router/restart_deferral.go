@@ -58,6 +58,8 @@ type awaitedTables struct {
 	sessionCount, establishedCount int
 	// minRetentionTime is the lowest restart_time of a connected Pathseal peer, which retains routes for that long, or zero.
 	minRetentionTime time.Duration
+	// lacksROAs means that a ROA source has not answered, and isMigratingOrigins that routes are being validated against new ROAs.
+	lacksROAs, isMigratingOrigins bool
 	// sessions has providers and lateral peers first.
 	sessions []deferredSession
 }
@@ -89,6 +91,8 @@ type restartDeferral struct {
 	progressAt, polledAt                    time.Duration
 	// largestTables has the highest counts of each peer, so that the withdrawals of one hide no growth at another.
 	largestTables map[*peer]deferredSession
+	// hasROAs means that every ROA source's payloads apply to the table. They can authorize a route that the others make invalid.
+	hasROAs bool
 	// round is the one that the router may announce once it advertises, or 0.
 	round uint32
 	// earlyLinks holds the sessions that get End-of-RIB before the table is complete.
@@ -146,6 +150,8 @@ func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) 
 	// A peer may be restarting too, or refuse connections during its idle hold time.
 	awaitsSession := elapsed < d.sessionTimeout && awaited.dialledCount+awaited.passiveCount+awaited.openingCount > 0
 	mayConnect := awaitsSession && elapsed < d.connectTimeout
+	d.hasROAs = d.hasROAs || !awaited.lacksROAs && !awaited.isMigratingOrigins
+	awaitsSession = awaitsSession || !d.hasROAs && elapsed < d.sessionTimeout // That of a ROA source does not delay advertising.
 	idleTime := elapsed - d.progressAt
 	mayGrow := awaited.unterminatedCount > 0 && idleTime < tableIdleTimeout
 	isReceiving := awaited.sendingCount+awaited.transferringCount > 0 || awaited.withholdingCount > 0 && idleTime < advertisingIdleTimeout
@@ -236,6 +242,8 @@ func (a *awaitedTables) addRound(round uint32) {
 
 // readAwaitedTables counts pending routes too, because a standard cache can serve an older view than the one that the router had.
 func (r *router) readAwaitedTables() (awaited awaitedTables) {
+	awaited.lacksROAs = !r.views.getAppliedSnapshot().origins.IsSynchronized
+	awaited.isMigratingOrigins = r.views.originMigrations.activeCount.Load() > 0
 	r.table.Read(func(tx *rib.ReadTx) {
 		for _, p := range r.peers.listPeers() {
 			history := p.sessions.Load()
