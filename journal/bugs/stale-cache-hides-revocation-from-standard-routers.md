@@ -9,4 +9,4 @@ It keeps that by source address for a router that reconnects. It does not answer
 
 **Test.** `TestStaleServerAnswersAResetQueryOnlyToWithdrawARevokedKey`.
 
-**Cost.** One full response per revocation and router. A Pathseal router that starts behind the same source address as such a router can take that response for fresh.
+**Cost.** One full response per revocation and router. Routers at one source address needed [a further fix](restarted-router-takes-stale-data-for-fresh.md).

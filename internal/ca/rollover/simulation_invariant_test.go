@@ -129,7 +129,8 @@ func (s *simulation) hasStageTimedOut(machine *Machine, r *Rollover) bool {
 	case !r.isExpedited() && !slices.ContainsFunc(machine.Rollovers, hasMissedSwitch):
 		return s.now.Sub(s.publicationTimes[r.NewSKI]) >= 2*testCycle
 	}
-	return s.now.Sub(clock.SelectEarliestSet(s.publicationTimes[r.NewSKI], s.stagePublicationTimes[r.StageDeadline.UnixNano()])) >= testCycle/10
+	publishedAt := clock.SelectEarliestSet(s.publicationTimes[r.NewSKI], s.stagePublicationTimes[r.StageDeadline.UnixNano()])
+	return s.now.Sub(publishedAt) >= testCycle/10
 }
 
 // knowsHistory reports whether the process can know that no other process has delivered the key ski.

@@ -66,7 +66,7 @@ type Server struct {
 	revocations    atomic.Pointer[revocation.Log]
 	lastRecordPage atomic.Pointer[recordPage]
 	batches        atomic.Pointer[revocation.HeldBatches]
-	// heldKeysByAddress maps a netip.Addr to a serverSession.heldKeys while the data is stale.
+	// heldKeysByAddress maps a netip.Addr to its *addressKeys while the data is stale.
 	heldKeysByAddress sync.Map
 
 	mutex    sync.Mutex // also serializes Publish
