@@ -105,7 +105,8 @@ func (s *routerState) describeReport(query api.GateQuery, answer api.ProbeAnswer
 }
 
 func describePosition(actual, expected model.Position) string {
-	return fmt.Sprintf("view is at epoch %d serial %d, expected epoch %d serial %d", actual.Epoch, actual.Serial, expected.Epoch, expected.Serial)
+	return fmt.Sprintf("view is at epoch %d serial %d, expected epoch %d serial %d",
+		actual.Epoch, actual.Serial, expected.Epoch, expected.Serial)
 }
 
 func describeBacklog(details *api.RouterDetails) string {

@@ -193,7 +193,9 @@ func (e *gateEvaluation) addRouters(named *[]api.BlockingRouter, count *int, rou
 }
 
 // addRouterSet is addRouters for a set.
-func (e *gateEvaluation) addRouterSet(named *[]api.BlockingRouter, count *int, routers *routerSet, describe func(*vertex) api.BlockingRouter) {
+func (e *gateEvaluation) addRouterSet(
+	named *[]api.BlockingRouter, count *int, routers *routerSet, describe func(*vertex) api.BlockingRouter,
+) {
 	*count += int(routers.Count())
 	limit := e.nameLimit - len(*named)
 	if limit == 0 {
