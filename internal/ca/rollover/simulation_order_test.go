@@ -132,9 +132,10 @@ func (s *simulation) isOlderThanOrder(key *Key) bool {
 }
 
 // isOrderSwitchDue reports whether the order's signing stop forces the switch to newSKI: that of the order's own rollover, or one from
-// a key that the order covers. Even then, newSKI gets the stage of an expedited emergency.
+// a key that the order covers. Even then, newSKI gets the stage of an expedited emergency, unless its publication has timed out.
 func (s *simulation) isOrderSwitchDue(machine *Machine, newSKI model.SKI) bool {
-	if s.order == nil || s.now.Before(s.order.Deadline.Add(-testCycle*8/10)) || s.now.Sub(s.publicationTimes[newSKI]) < testCycle/10 {
+	if s.order == nil || s.now.Before(s.order.Deadline.Add(-testCycle*8/10)) ||
+		machine.FindKey(newSKI).IsAcknowledged() && s.now.Sub(s.publicationTimes[newSKI]) < testCycle/10 {
 		return false
 	}
 	return s.isOlderThanOrder(machine.findDeliveredKey()) ||
