@@ -239,6 +239,7 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, tlsConfig
 		}
 	})
 	err = session.handleRequests()
+	session.shareHeldKeysAtClose(err)
 	s.mutex.Lock()
 	delete(s.sessions, session)
 	if isClosedByPeer(err) {

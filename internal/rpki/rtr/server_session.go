@@ -87,7 +87,6 @@ func (s *serverSession) computeExpireSeconds(current *snapshot) uint32 {
 }
 
 func (s *serverSession) handleRequests() error {
-	defer s.shareHeldKeysAtClose()
 	for {
 		message, err := s.readPDU()
 		if err != nil {
@@ -248,8 +247,12 @@ func (s *serverSession) sendResponse(current *snapshot, changes responseChanges)
 		output.addPDU(typeEndOfData, s.getSessionID(), current.serial, pollSeconds, pollSeconds, s.computeExpireSeconds(current))
 		s.hasServedKeys.Store(true)
 	}
-	s.sentSnapshot, s.heldKeys, s.announcedID = current, current.Keys, true
-	return s.flushOutput(output)
+	s.sentSnapshot, s.announcedID = current, true
+	if err := s.flushOutput(output); err != nil {
+		return err
+	}
+	s.heldKeys = current.Keys
+	return nil
 }
 
 func (s *serverSession) sendKeys(output *encoder, keys iter.Seq[keyChange]) error {

@@ -1,6 +1,8 @@
 package rtr
 
 import (
+	"errors"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -81,11 +83,12 @@ func (s *serverSession) shareHeldKeys() {
 	})
 }
 
-// shareHeldKeysAtClose stores s.heldKeys if the router has had No Data Available.
-func (s *serverSession) shareHeldKeysAtClose() {
+// shareHeldKeysAtClose stores s.heldKeys if the data is stale and the router has read its last response. A later query shows that,
+// and so does io.EOF as the session's closeErr, because a close with unread input resets the connection.
+func (s *serverSession) shareHeldKeysAtClose(closeErr error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.sentSnapshot == nil && s.heldKeys != nil && s.getSnapshot() == nil {
+	if (s.sentSnapshot == nil || errors.Is(closeErr, io.EOF)) && s.heldKeys != nil && s.getSnapshot() == nil {
 		s.useAddressKeys(func(entry *addressKeys) {
 			if entry.latest = s.heldKeys; len(entry.disconnected) < maxDisconnectedRouterCount {
 				entry.disconnected = append(entry.disconnected, s.heldKeys)

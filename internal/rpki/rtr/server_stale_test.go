@@ -1,6 +1,7 @@
 package rtr
 
 import (
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,4 +74,29 @@ func TestClientAdoptsFirstDataWithAShortExpireIntervalOnceConfirmed(t *testing.T
 	cache.addPDU(typeEndOfData, 7, 1, 60, 60, minExpireSeconds)
 	require.NoError(t, cache.flushOutput(&cache.encoder))
 	require.Equal(t, 1, testutil.ReceiveValue(t, testTimeout, events.updates).Keys.Len())
+}
+
+func TestStaleServerDoesNotRepeatAWithdrawalAfterAnOrderlyClose(t *testing.T) {
+	server, address := startStaleServer(t, 1)
+	router := dialServer(t, address, 1, nil)
+	router.addPDU(typeResetQuery, 0)
+	router.expectPDUs(typeCacheResponse, typeRouterKey, typeEndOfData)
+	disconnectRouters(t, server, router)
+	for range 2 {
+		client := dialServer(t, address, 1, nil)
+		client.addPDU(typeResetQuery, 0)
+		client.expectError(CodeNoDataAvailable)
+		disconnectRouters(t, server, client)
+	}
+}
+
+func TestStaleServerRepeatsAWithdrawalAfterAConnectionReset(t *testing.T) {
+	server, address := startStaleServer(t, 1)
+	for range 2 {
+		router := dialServer(t, address, 1, nil)
+		router.addPDU(typeResetQuery, 0)
+		router.expectPDUs(typeCacheResponse, typeRouterKey, typeEndOfData)
+		require.NoError(t, router.connection.(*net.TCPConn).SetLinger(0)) // A close with unread input also sends a reset.
+		disconnectRouters(t, server, router)
+	}
 }
