@@ -106,7 +106,7 @@ func (c *memberClient) joinOperators(ctx context.Context, random *rand.Rand) map
 		directories := []string{name + "-first", name + "-second"}
 		var joins sync.WaitGroup
 		for index, directory := range directories {
-			joins.Go(func() {
+			c.startTask(&joins, func() {
 				if c.runCommand(nil, "join %s --directory %s", token.Token, directory) != nil {
 					directories[index] = ""
 				}
@@ -170,7 +170,7 @@ func (l *caseLab) startRequests(a, c, d *memberClient) (finish func()) {
 	var clients sync.WaitGroup
 	start := func(run func(*rand.Rand)) {
 		random := rand.New(rand.NewPCG(l.random.Uint64(), 0))
-		clients.Go(func() { run(random) })
+		l.startTask(&clients, func() { run(random) })
 	}
 	stop := func() {
 		cancel()
@@ -179,7 +179,7 @@ func (l *caseLab) startRequests(a, c, d *memberClient) (finish func()) {
 	l.undoFunctions = append(l.undoFunctions, stop)
 	for routerName, client := range map[string]*memberClient{"a": a, "c": c} {
 		l.requireSuccess(client.runCommand(nil, "aspa set %d --asn %d", asnB, client.asn))
-		clients.Go(func() {
+		l.startTask(&clients, func() {
 			repeatUntilDone(ctx, l.Cycle/4, func() {
 				var result rollover
 				if client.runAtActive(&result, "rollover start %s --wait", routerName) == nil {

@@ -120,7 +120,7 @@ var ledgerCases = []faultCase{
 		l.loseWrites(func() { l.revokeActiveKey("a", ski, 0.5) }, func() {
 			restart := l.crashNodes("ca:ta")
 			l.removeFiles("nodes/ca-ta/data")
-			l.clients.Go(restart)
+			l.startTask(&l.clients, restart)
 		})
 		l.waitForRepublication()
 	}},
@@ -203,7 +203,7 @@ var ledgerCases = []faultCase{
 	{name: "earlier_request_follows_quarantine", initFlags: "--standby-cas", run: func(l *caseLab) {
 		resume := l.startFaults("pause --node %s", "ca:64500")
 		results := make(chan error, 1)
-		l.clients.Go(func() { results <- l.runCommand(nil, "rollover start a --wait") })
+		l.startTask(&l.clients, func() { results <- l.runCommand(nil, "rollover start a --wait") })
 		l.sleepCycles(1)
 		release := l.quarantineRouter("a")
 		resume()

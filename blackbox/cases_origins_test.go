@@ -77,7 +77,7 @@ var originCases = []faultCase{
 		l.requireCommand("federation revoke lab/federation --asn 64500")
 		l.expectRetainedOrigins("[{member_revoked}]")
 		l.sleepCycles(2)
-		l.clients.Go(restart)
+		l.startTask(&l.clients, restart)
 		l.sleepCycles(1)
 		l.enrolMemberAAgain()
 	}},
@@ -99,7 +99,7 @@ var originCases = []faultCase{
 		l.enrolMemberAAgain()
 	}},
 	{name: "recover_loses_member_revocation_and_anchor_restarts", isCovered: true, cycleFactor: 2, run: func(l *caseLab) {
-		l.loseWrites(l.revokeMemberA, func() { l.clients.Go(l.crashNodes("ca:ta")) })
+		l.loseWrites(l.revokeMemberA, func() { l.startTask(&l.clients, l.crashNodes("ca:ta")) })
 		l.waitForNewEpoch()
 		l.sleepCycles(2)
 		l.expectRetainedOrigins("[{member_revoked}]")

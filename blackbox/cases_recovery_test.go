@@ -14,7 +14,7 @@ func (l *caseLab) waitForNewEpoch() {
 
 // restartCachesOfB makes them forget the manifest numbers by which a running cache detects lost writes.
 func (l *caseLab) restartCachesOfB() {
-	l.clients.Go(l.crashNodes("cache:64501", "cache:backup-0", "cache:backup-1"))
+	l.startTask(&l.clients, l.crashNodes("cache:64501", "cache:backup-0", "cache:backup-1"))
 }
 
 // recoveryCases combine "repo recover" with each kind of write that it can lose.

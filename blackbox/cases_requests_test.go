@@ -15,7 +15,7 @@ import (
 // It calls between, unless that is nil, after each fault.
 func (l *caseLab) applyRandomFaults(group *sync.WaitGroup, deadline time.Time, role string, names []string, between func(*rand.Rand)) {
 	random := rand.New(rand.NewPCG(l.random.Uint64(), 0))
-	group.Go(func() {
+	l.startTask(group, func() {
 		for time.Now().Before(deadline) {
 			p := &plan{random: random}
 			p.addRandomFault(2.5, role, selectRandom(random, names...))

@@ -9,7 +9,13 @@ import (
 	"time"
 )
 
-const checkSerialOrder = "RTR keys are those of one serial, in order"
+const (
+	checkSerialOrder = "RTR keys are those of one serial, in order"
+	checkDataAge     = "P4 RTR data is under two cycles old"
+)
+
+// freshExpireInterval is the Expire Interval of a cache's fresh data.
+const freshExpireInterval = 48 * time.Hour
 
 // isKeyOfRouter reports whether key, whose first UPDATE is firstUse, can belong to the router routerName.
 // A certificate names only the network, so a key that has signed nothing can belong to any of its routers.
@@ -67,8 +73,9 @@ func (c *checker) checkTransfers() {
 			states[t.Cache] = &cacheState{withdrawnKeys: map[string]bool{}}
 		}
 		state := states[t.Cache]
+		var removedKeys []string
 		if t.Reset || len(t.Changes) > 0 {
-			c.applyKeyChanges(state, t)
+			removedKeys = c.applyKeyChanges(state, t)
 			c.matchSerials(state, t)
 		}
 		// A later serial also matches if it adds only keys that were revoked before the cache served them.
@@ -78,12 +85,23 @@ func (c *checker) checkTransfers() {
 				break
 			}
 		}
-		c.checkThat("P4 RTR data is under two cycles old", !c.isSuperseded(serial, t.Start.Add(-2*c.Cycle)), t.Start, "%s served serial %d",
-			t.Cache, serial)
+		isOld := c.isSuperseded(serial, t.Start.Add(-2*c.Cycle))
+		c.checkThat(checkDataAge, !isOld || c.isStaleWithdrawal(t, serial, removedKeys), t.Start, "%s served serial %d", t.Cache, serial)
 	}
 }
 
-func (c *checker) applyKeyChanges(state *cacheState, t transfer) {
+// isStaleWithdrawal reports whether t, which has the data of the superseded serial, is the only response that P4 requires of a stale cache.
+// That removes a revoked key of serial from the client, and its Expire Interval excludes the age of the data.
+func (c *checker) isStaleWithdrawal(t transfer, serial int, removedKeys []string) bool {
+	return t.ExpireInterval <= freshExpireInterval-t.Start.Sub(c.firstReadAt[serial+1]) &&
+		slices.ContainsFunc(removedKeys, func(text string) bool {
+			key := c.keySets[serial][text]
+			return key != nil && c.mayHaveRevocationRecord(key, t.End)
+		})
+}
+
+// applyKeyChanges returns the keys that the client held before t, and no longer holds.
+func (c *checker) applyKeyChanges(state *cacheState, t transfer) (removedKeys []string) {
 	previousKeys := maps.Clone(state.keys)
 	if t.Reset {
 		state.keys = map[string]bool{}
@@ -101,8 +119,10 @@ func (c *checker) applyKeyChanges(state *cacheState, t transfer) {
 	for key := range previousKeys {
 		if !state.keys[key] {
 			state.withdrawnKeys[key] = true
+			removedKeys = append(removedKeys, key)
 		}
 	}
+	return removedKeys
 }
 
 // listUnexplainedKeys returns the keys of serial that state lacks, although they can have no revocation record at instant.

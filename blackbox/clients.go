@@ -32,7 +32,7 @@ func formatKey(ski []byte, asn int, publicKeyInfo []byte) string {
 }
 
 func (l *lab) startLoop(ctx context.Context, interval time.Duration, step func()) {
-	l.clients.Go(func() { repeatUntilDone(ctx, interval, step) })
+	l.startTask(&l.clients, func() { repeatUntilDone(ctx, interval, step) })
 }
 
 // startDialer keeps one connection to a listener of the lab, and calls runSession for each.
@@ -77,6 +77,7 @@ func (l *lab) runRTRSession(connection net.Conn, cache string) {
 				asn := body.readInteger(4)
 				response.Changes = append(response.Changes, keyChange{field[0] == 1, formatKey(ski, asn, body)})
 			case pduEndOfData:
+				response.ExpireInterval = time.Duration(binary.BigEndian.Uint32(body[12:])) * time.Second
 				response.End, query = time.Now(), slices.Concat([]byte{1, pduSerialQuery}, []byte(field), encodeUint32(12),
 					[]byte(body[:4]))
 			}

@@ -59,7 +59,7 @@ var corruptions = map[string]func(*record){
 	"P4 a view that is two cycles old is flagged": func(r *record) {
 		editEntries(&r.Samples, func(s *sample) { s.View.State = "fresh" })
 	},
-	"P4 RTR data is under two cycles old": func(r *record) {
+	checkDataAge: func(r *record) {
 		editEntries(&r.Transfers, func(response *transfer) {
 			if !response.Reset {
 				response.Changes = nil

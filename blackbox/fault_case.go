@@ -120,7 +120,7 @@ func (l *caseLab) recordCase(c faultCase, binary, format string, seed uint64) {
 	churnContext, stopChurn := context.WithCancel(l.ctx)
 	defer stopChurn()
 	var churn sync.WaitGroup
-	churn.Go(func() { repeatUntilDone(churnContext, 4*pollInterval, func() { l.churnRoute(random) }) })
+	l.startTask(&churn, func() { repeatUntilDone(churnContext, 4*pollInterval, func() { l.churnRoute(random) }) })
 	l.delaysLinks.Store(true)
 	c.run(l)
 	l.undoFaults()
@@ -194,7 +194,7 @@ func (l *caseLab) startFaults(format string, targets ...string) (undo func()) {
 func (l *caseLab) undoFaults() {
 	var group sync.WaitGroup
 	for _, undo := range l.undoFunctions {
-		group.Go(undo)
+		l.startTask(&group, undo)
 	}
 	group.Wait()
 }
@@ -226,7 +226,7 @@ func (l *caseLab) loseWrites(write, duringOutage func()) {
 	}
 	l.requireCommand("repo recover --config lab/nodes/replica-4/config.toml")
 	start := time.Now()
-	l.clients.Go(restartSurvivor)
+	l.startTask(&l.clients, restartSurvivor)
 	restartOthers()
 	restartSurvivor()
 	appendEntry(&l.recorder, &l.Claims, claim{span{start, time.Now().Add(republicationTimeout)}, claimWritesLost, ""})

@@ -129,12 +129,12 @@ func (l *lab) runInterval(p *plan) bool {
 	ctx, cancel := context.WithCancel(context.Background())
 	l.delaysLinks.Store(p.Name != "no_key_or_view") // That interval checks reachability at a fixed time.
 	var faults, workload sync.WaitGroup
-	faults.Go(func() { time.Sleep(2 * l.Cycle) })
+	l.startTask(&faults, func() { time.Sleep(2 * l.Cycle) })
 	for _, arguments := range p.faults {
-		faults.Go(func() { l.applyFault(arguments) })
+		l.startTask(&faults, func() { l.applyFault(arguments) })
 	}
 	if p.Name == "no_key_or_view" {
-		faults.Go(func() {
+		l.startTask(&faults, func() {
 			l.rollKey(p.signers[4].Name, "--emergency --quarantine")
 			time.Sleep(max(deliveryAllowance, 4*l.Cycle-time.Since(p.Start)))
 			appendEntry(&l.recorder, &l.Checkpoints, checkpoint{Time: time.Now(), DuringFault: true})
@@ -144,7 +144,7 @@ func (l *lab) runInterval(p *plan) bool {
 	if p.Name == "format_change" {
 		// Signers in a rollover and idle ones change. One keeps the other format for the remaining intervals of a mixed lab.
 		for index, signer := range p.signers[2:6] {
-			faults.Go(func() {
+			l.startTask(&faults, func() {
 				changeCount := 2
 				if index == 0 && l.Topology.Format == formatMixed {
 					changeCount++
@@ -158,7 +158,7 @@ func (l *lab) runInterval(p *plan) bool {
 	}
 	startWorkload := func(maxInterval time.Duration, step func()) {
 		interval := pollInterval + time.Duration(p.random.Int64N(int64(maxInterval)))
-		workload.Go(func() {
+		l.startTask(&workload, func() {
 			time.Sleep(interval)
 			repeatUntilDone(ctx, interval, step)
 		})
@@ -184,7 +184,7 @@ func (l *lab) runInterval(p *plan) bool {
 		}
 	})
 	if p.random.IntN(2) == 0 || p.Name == "emergencies" { // An unknown key makes caches refresh, so some intervals have none.
-		workload.Go(func() {
+		l.startTask(&workload, func() {
 			for _, replaces := range []bool{false, true} {
 				l.injectForgeries(p.signers[2:4], replaces)
 			}

@@ -48,12 +48,17 @@ func (l *lab) startInjector(ctx context.Context, connection net.Conn, routerName
 	})
 }
 
-// readSigningKey returns the key that a router's CA last delivered.
+// readSigningKey returns the key that a router's CA last delivered. If an emergency has stopped all keys, it waits for the next one.
 func (l *lab) readSigningKey(routerName string) *ecdsa.PrivateKey {
 	var file struct {
 		Keys [][]byte `json:"private_keys"`
 	}
-	l.requireSuccess(json.Unmarshal(l.readFile("nodes/router-"+routerName+"/data/signing-keys.json"), &file))
+	if !waitUntil(commandTimeout, func() bool {
+		l.requireSuccess(json.Unmarshal(l.readFile("nodes/router-"+routerName+"/data/signing-keys.json"), &file))
+		return len(file.Keys) > 0
+	}) {
+		l.test.Fatalf("router %s has had no signing key for %s", routerName, commandTimeout)
+	}
 	key, err := x509.ParsePKCS8PrivateKey(file.Keys[0])
 	l.requireSuccess(err)
 	return key.(*ecdsa.PrivateKey)

@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -64,6 +65,18 @@ func (l *lab) requireSuccess(err error) {
 	if err != nil {
 		l.test.Fatal(err)
 	}
+}
+
+// startTask runs task in group. A panic fails the test instead of ending the process, which would leave every lab running.
+func (l *lab) startTask(group *sync.WaitGroup, task func()) {
+	group.Go(func() {
+		defer func() {
+			if value := recover(); value != nil {
+				l.test.Errorf("panic: %v\n%s", value, debug.Stack())
+			}
+		}()
+		task()
+	})
 }
 
 func (l *lab) readFile(name string) []byte {

@@ -30,7 +30,7 @@ func (l *lab) delayLinks(ctx context.Context, routerName, settings string) strin
 		settings = strings.Replace(settings, "'"+address+"'", "'"+listener.Addr().String()+"'", 1)
 		l.linkCount++
 		delay := maxLinkDelay >> (l.linkCount % 3)
-		l.clients.Go(func() {
+		l.startTask(&l.clients, func() {
 			for source, err := listener.Accept(); err == nil; source, err = listener.Accept() {
 				if destination, err := net.Dial("tcp", address); err != nil {
 					_ = source.Close()
@@ -51,7 +51,7 @@ func (l *lab) startRelay(source, destination net.Conn, link string, delay time.D
 	}
 	segments := make(chan segment, 1024)
 	l.relayedConnections.Store(source, link)
-	l.clients.Go(func() {
+	l.startTask(&l.clients, func() {
 		defer l.relayedConnections.Delete(source)
 		defer close(segments)
 		buffer := make([]byte, 64<<10)
@@ -62,7 +62,7 @@ func (l *lab) startRelay(source, destination net.Conn, link string, delay time.D
 			_ = destination.Close()
 		}
 	})
-	l.clients.Go(func() {
+	l.startTask(&l.clients, func() {
 		for next := range segments {
 			if l.delaysLinks.Load() {
 				time.Sleep(time.Until(next.dueAt))

@@ -136,6 +136,8 @@ type transfer struct {
 	Cache   string
 	Reset   bool
 	Changes []keyChange
+	// ExpireInterval is that of End of Data.
+	ExpireInterval time.Duration
 	// OriginChange is the number of payloads for coveredPrefix that the response announces, less those that it withdraws.
 	OriginChange   int
 	PayloadChanges []payloadChange
