@@ -100,3 +100,12 @@ func TestStaleServerRepeatsAWithdrawalAfterAConnectionReset(t *testing.T) {
 		disconnectRouters(t, server, router)
 	}
 }
+
+// The client has no earlier data, but the address of the disconnected router.
+func TestKnownIssueNewClientTakesTheStaleWithdrawalOfARouterAtItsAddress(t *testing.T) {
+	_, address := startStaleServer(t, 1)
+	client := dialServer(t, address, 1, nil)
+	client.addPDU(typeResetQuery, 0)
+	require.NoError(t, client.flushOutput(&client.encoder))
+	testutil.ExpectKnownIssue(t, testutil.Must(client.readPDU()).getType() == typeErrorReport)
+}
