@@ -36,6 +36,6 @@ Only the last report of each router opens a gate. So the pauses are long again, 
 
 - A router checks its slowest probe ten times in a pause, and makes a pass when that has drained.
 - A cache forwards a report at once if it leaves no probe pending. Such a report is one watermark.
-- Otherwise a cache sends two batches a second after a burst of eight, since its routers' views now change every second.
+- New views alone cause two batches a second after a burst of eight, since they now change every second.
 
 A pass also became cheaper. It reads a key's sessions only until the key has drained in that probe round, and nothing sorts or copies a list that is already sorted.

@@ -26,8 +26,8 @@ import (
 // maxReportAge is how long a cache keeps a router's last report, which tells a new leader the sessions of a silent router.
 const maxReportAge = 7 * 24 * time.Hour
 
-// batchBurstCount covers the reports of one rollover.
-const batchBurstCount = 8
+// viewBurstCount covers the views of one rollover.
+const viewBurstCount = 8
 
 // ForwarderOptions configures a Forwarder.
 type ForwarderOptions struct {
@@ -53,12 +53,13 @@ type Forwarder struct {
 	cycle   model.Cycle
 	changed chan struct{}
 	pacer   *pace.Pacer
-	// limiter spaces the batches while views or sessions keep changing.
-	limiter *rate.Limiter
 
 	reportsMutex sync.Mutex
 	reports      map[routerID]*forwardedReport
 	emergencies  emergencyState
+	// viewLimiter spaces the batches that only new views cause. viewTimer is set while one of them waits.
+	viewLimiter *rate.Limiter
+	viewTimer   *time.Timer
 
 	probesMutex sync.Mutex // held during OnProbes; precedes reportsMutex
 	known       knownProbes
@@ -97,8 +98,8 @@ func NewForwarder(options ForwarderOptions) *Forwarder {
 	}
 	return &Forwarder{
 		options: options, cycle: model.Cycle(options.Cycle), changed: make(chan struct{}, 1), reports: map[routerID]*forwardedReport{},
-		pacer:   pace.NewPacer(expeditedBurstCount, expeditedInterval),
-		limiter: rate.NewLimiter(rate.Every(min(model.Cycle(options.Cycle).PollInterval()/20, maxPause/2)), batchBurstCount),
+		pacer:       pace.NewPacer(expeditedBurstCount, expeditedInterval),
+		viewLimiter: rate.NewLimiter(rate.Every(min(model.Cycle(options.Cycle).PollInterval()/20, maxPause/2)), viewBurstCount),
 	}
 }
 
@@ -124,16 +125,26 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 	} else {
 		entry.detailsDigest = computeDetailsDigest(report.Details)
 	}
-	if previous == nil || previous.isDisconnected || !hasSameContent(previous.report, entry.report) {
+	f.reports[id] = entry
+	if previous == nil {
 		notify.Send(f.changed)
-	} else {
-		entry.summary, entry.listed, entry.summarizedAt = previous.summary, previous.listed, previous.summarizedAt
-		entry.assignmentDigest = previous.assignmentDigest
+		return
 	}
-	if previous != nil && (f.emergencies.isAdvancedBy(&previous.report, &entry.report) || previous.isCompletedBy(entry.report.Answers)) {
+	isUrgent := f.emergencies.isAdvancedBy(&previous.report, &entry.report) || previous.isCompletedBy(entry.report.Answers)
+	if isUrgent {
 		f.pacer.Expedite()
 	}
-	f.reports[id] = entry
+	withSameView := previous.report
+	withSameView.Position = report.Position
+	if isUrgent || previous.isDisconnected || !hasSameContent(withSameView, entry.report) {
+		notify.Send(f.changed)
+		return
+	}
+	entry.summary, entry.listed, entry.summarizedAt = previous.summary, previous.listed, previous.summarizedAt
+	entry.assignmentDigest = previous.assignmentDigest
+	if previous.report.Position != report.Position && f.viewTimer == nil {
+		f.viewTimer = time.AfterFunc(f.viewLimiter.Reserve().Delay(), func() { notify.Send(f.changed) })
+	}
 }
 
 // isCompletedBy reports whether answers differ from those of r, and leave no probe of the router pending.
@@ -224,10 +235,7 @@ func (f *Forwarder) sendReports(ctx context.Context) error {
 		return err
 	}
 	waitForSignal(ctx, f.changed, f.cycle.PollInterval()-f.computeDebounce())
-	reservation := f.limiter.Reserve()
-	if isShortened := f.pacer.Pause(ctx, max(f.computeDebounce(), reservation.Delay())); isShortened {
-		reservation.Cancel()
-	}
+	f.pacer.Pause(ctx, f.computeDebounce())
 	return nil
 }
 
@@ -238,6 +246,10 @@ func (f *Forwarder) collectBatch() ([]packedReport, knownProbes) {
 	known := f.known
 	f.reportsMutex.Lock()
 	defer f.reportsMutex.Unlock()
+	if f.viewTimer != nil {
+		f.viewTimer.Stop()
+		f.viewTimer = nil
+	}
 	select {
 	case <-f.changed:
 	default:
@@ -394,6 +406,9 @@ func (f *Forwarder) setEmergencies(next emergencyState) {
 	defer f.reportsMutex.Unlock()
 	if next.hasAdditionsTo(f.emergencies) {
 		f.pacer.Expedite()
+		if f.viewTimer != nil {
+			f.viewTimer.Reset(0)
+		}
 	}
 	f.emergencies = next
 }

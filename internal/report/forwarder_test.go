@@ -41,7 +41,7 @@ func TestOnlyACompleteReportEndsThePauseOfManyProbes(t *testing.T) {
 	})
 }
 
-func TestChangingViewsCauseTwoBatchesASecond(t *testing.T) {
+func TestChangingViewsCauseTwoBatchesASecondAndDelayNoOtherChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := startServer(testRouterList)
 		forwarder := startForwarder(t, connectClient(server, 64501, identity.RoleCache), nil)
@@ -51,6 +51,13 @@ func TestChangingViewsCauseTwoBatchesASecond(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 			sequences[getForwardedSequence(server)] = true
 		}
-		require.InDelta(t, batchBurstCount+20, len(sequences), 2)
+		require.InDelta(t, viewBurstCount+20, len(sequences), 2)
+		for sequence := uint64(501); sequence < 600; sequence++ {
+			report := api.RouterReport{ASN: 64501, Router: "r1", Sequence: sequence, Position: model.Position{Epoch: 1, Serial: sequence}}
+			forwarder.Submit(report)
+			forwarder.MarkDisconnected(report)
+			time.Sleep(20 * time.Millisecond)
+			require.Equal(t, sequence, getForwardedSequence(server))
+		}
 	})
 }
