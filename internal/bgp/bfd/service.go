@@ -127,8 +127,8 @@ func startWorker() (*workerProcess, error) {
 		return nil, err
 	}
 	defer func() { _ = input.Close() }()
-	// /proc/self/exe remains this version after an upgrade has replaced the file.
-	command := &exec.Cmd{Path: "/proc/self/exe", Args: []string{workerName}, Env: []string{"GOMAXPROCS=1"}, Stdin: input, Stderr: os.Stderr}
+	command := NewWorkerCommand(workerName)
+	command.Stdin = input
 	events, err := command.StdoutPipe()
 	if err == nil {
 		err = command.Start()

@@ -3,14 +3,8 @@ package bfd
 import (
 	"encoding/json"
 	"io"
-	"os"
-	"os/signal"
-	"strconv"
 	"sync"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // workerName is the argument 0 that makes this executable run as the worker process.
@@ -40,30 +34,7 @@ type event struct {
 	IsControlPlaneIndependent bool
 }
 
-// The check is here, not in main, so that every executable that can start a worker can also be one.
-func init() {
-	if len(os.Args) == 1 && os.Args[0] == workerName {
-		// A signal to the process group is meant for the parent, whose exit closes the pipes.
-		signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM, syscall.SIGPIPE)
-		raisePriority()
-		// Under memory pressure, a page of code would otherwise have to be read from the disk again. This needs CAP_IPC_LOCK.
-		_ = unix.Mlockall(unix.MCL_CURRENT | unix.MCL_ONFAULT)
-		serveRequests(os.Stdin, os.Stdout)
-		os.Exit(0)
-	}
-}
-
-// raisePriority gives every thread workerNiceness, unless it has a lower one or the process lacks CAP_SYS_NICE. New threads inherit it.
-func raisePriority() {
-	const priorityOfNicenessZero = 20 // The system call getpriority returns this minus the niceness.
-	threads, _ := os.ReadDir("/proc/self/task")
-	for _, thread := range threads {
-		threadID, _ := strconv.Atoi(thread.Name())
-		if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, threadID); err == nil && priorityOfNicenessZero-priority > workerNiceness {
-			_ = syscall.Setpriority(syscall.PRIO_PROCESS, threadID, workerNiceness)
-		}
-	}
-}
+func init() { RunIfWorker(workerName, workerNiceness, serveRequests) }
 
 // serveRequests runs the requested sessions until ShutdownDelay after input ends.
 func serveRequests(input io.Reader, output io.Writer) {

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,6 +37,11 @@ type Set struct {
 	taps     map[[2]string]*tap  // by the node IDs of sender and receiver
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
+
+	bfdRelays map[string]*inventory.BFDRelay // by Connection.Listen
+	// mutex guards bfdProcess, and keeps its relays in the state of their barriers.
+	mutex      sync.Mutex
+	bfdProcess bfdProcess
 }
 
 type proxy struct {
@@ -50,21 +57,19 @@ type proxy struct {
 // Listen starts a proxy for each connection.
 func Listen(connections []inventory.Connection) (*Set, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	set := &Set{barriers: map[string]*barrier{}, taps: map[[2]string]*tap{}, cancel: cancel}
+	set := &Set{barriers: map[string]*barrier{}, taps: map[[2]string]*tap{}, cancel: cancel, bfdRelays: map[string]*inventory.BFDRelay{}}
 	var listenConfig net.ListenConfig
 	listenConfig.SetMultipathTCP(false)
 	for _, connection := range connections {
 		p := &proxy{target: connection.Target}
 		listener, err := host.ListenWithConfig(ctx, &listenConfig, connection.Listen)
-		if err == nil {
-			context.AfterFunc(ctx, func() { _ = listener.Close() })
-		}
-		if err == nil && connection.BFD != nil {
-			err = set.relayBFD(ctx, p, connection.BFD)
-		}
 		if err != nil {
 			set.Close()
 			return nil, fmt.Errorf("proxy from %s to %s: %w", connection.Source, connection.Destination, err)
+		}
+		context.AfterFunc(ctx, func() { _ = listener.Close() })
+		if connection.BFD != nil {
+			set.bfdRelays[connection.Listen] = connection.BFD
 		}
 		p.dialer = net.Dialer{Timeout: dialTimeout}
 		if connection.SourceIP != "" {
@@ -87,6 +92,10 @@ func Listen(connections []inventory.Connection) (*Set, error) {
 			}
 		})
 	}
+	if err := set.updateBFDRelays(slices.Collect(maps.Keys(set.bfdRelays))); err != nil {
+		set.Close()
+		return nil, err
+	}
 	return set, nil
 }
 
@@ -94,19 +103,36 @@ func Listen(connections []inventory.Connection) (*Set, error) {
 func (s *Set) Close() {
 	s.cancel()
 	s.tasks.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.bfdProcess.stopProcess()
 }
 
 // SetBlocked adds or removes blockID on the proxies with the given listen addresses.
 // While a proxy has any blockID it delivers nothing, not even a close.
 func (s *Set) SetBlocked(blockID string, listenAddresses []string, isBlocked bool) error {
 	for _, address := range listenAddresses {
-		selected := s.barriers[address]
-		if selected == nil {
+		if s.barriers[address] == nil {
 			return config.InputErrorf("no proxy listens on %s", address)
 		}
-		selected.setBlocked(blockID, isBlocked)
 	}
-	return nil
+	for _, address := range listenAddresses {
+		s.barriers[address].setBlocked(blockID, isBlocked)
+	}
+	return s.updateBFDRelays(listenAddresses)
+}
+
+// updateBFDRelays gives the BFD relays of the proxies on listenAddresses the state of their barriers.
+func (s *Set) updateBFDRelays(listenAddresses []string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	request := bfdRequest{}
+	for _, address := range listenAddresses {
+		if relay := s.bfdRelays[address]; relay != nil {
+			request[address] = bfdRelayState{relay, s.barriers[address].getUnblockSignal() != nil}
+		}
+	}
+	return s.bfdProcess.sendRequest(request)
 }
 
 // waitUntilUnblocked returns false if ctx ends first, or if newClient, which may be nil, disconnects.
