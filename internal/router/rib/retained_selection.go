@@ -44,3 +44,17 @@ func (t *Tx) selectSuccessor(candidates []candidate, incumbent candidate) candid
 	}
 	return t.selectBest(t.listContenders(candidates, incumbent))
 }
+
+// selectAfterRetention runs the selection for a prefix whose retained route source has announced again. That route may be unchanged
+// or only re-signed, so if the selection changes, the observer is first told of the end of the retention as a change of the route.
+func (t *Tx) selectAfterRetention(source *Source, index Index) {
+	usable, _ := t.findCandidates(source, index)
+	if !usable.isPresent() {
+		return
+	}
+	if selected := t.getSelected(index); t.observer != nil && t.selectSuccessor(t.getCandidates(index), selected) != selected {
+		route := t.describeRoute(usable)
+		t.observer.OnRouteChange(t, Change{Source: source, Index: index, Previous: route, Current: route, WasUsable: true, Usable: true})
+	}
+	t.Reselect(index)
+}

@@ -36,3 +36,24 @@ func TestRetainedRouteWinsByPathLengthOnlyOnceItIsAnnouncedAgain(t *testing.T) {
 		requireBestAfter(restarted, policy.Header{LocalPref: 1, PathLength: 2}, restarted)
 	}
 }
+
+func TestRetainedRouteStillYieldsAfterASecondRestart(t *testing.T) {
+	_, tx, observer := newTestTable(t)
+	selected, restarted := tx.AddSource("selected", false), tx.AddSource("restarted", false)
+	announceRoute := func(source *Source, header policy.Header) Index {
+		route := modelRoute{Attributes: policy.Attributes{Header: header}, state: model.RouteUnsigned, source: source}
+		index, _ := route.announce(tx, makePrefix(1), 0)
+		return index
+	}
+	announceRoute(selected, policy.Header{PathLength: 1})
+	announceRoute(restarted, policy.Header{PathLength: 2})
+	tx.RetainRoutes(restarted)
+	index := announceRoute(selected, policy.Header{PathLength: 3})
+	bestChangeCount := observer.bestChangeCount
+
+	tx.ClearRetention(restarted, index)
+	tx.RetainRoutes(restarted)
+	require.Equal(t, bestChangeCount, observer.bestChangeCount)
+	announceRoute(restarted, policy.Header{PathLength: 2})
+	require.Equal(t, restarted.Name(), tx.GetBest(index).Source.Name())
+}

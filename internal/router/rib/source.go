@@ -20,7 +20,7 @@ type Source struct {
 	number uint16
 	// generation is 0 or flagGeneration. A route of the other generation is retained.
 	generation uint8
-	// hasYielded means that selectSuccessor has excluded one of the retained routes.
+	// hasYielded means that selectSuccessor has ever excluded a retained route of the source.
 	hasYielded   bool
 	counts       SourceCounts
 	rejectCounts map[policy.Reason]int
@@ -86,18 +86,14 @@ func (t *Table) SetRouterID(source *Source, routerID netip.Addr) {
 // The source must have no retained routes.
 func (t *Tx) RetainRoutes(source *Source) {
 	source.generation ^= flagGeneration
-	source.hasYielded = false
 	source.counts.RetainedCount = source.counts.PrefixCount
 	source.counts.LoopCount = 0
 }
 
-// ClearRetention ends the retention of a source's route, as if it had been announced again.
+// ClearRetention ends the retention of a source's route before a further RetainRoutes. It runs no selection.
 func (t *Tx) ClearRetention(source *Source, index Index) {
 	if t.GetLatest(source, index).IsRetained {
 		t.clearRetention(source, index)
-		if source.hasYielded {
-			t.Reselect(index)
-		}
 	}
 }
 

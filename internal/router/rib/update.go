@@ -66,7 +66,7 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 		} else if latest.flags&flagGeneration != generation {
 			t.clearRetention(source, index)
 			if source.hasYielded {
-				defer t.Reselect(index)
+				defer t.selectAfterRetention(source, index)
 			}
 			usable, latest = t.findCandidates(source, index)
 		}
