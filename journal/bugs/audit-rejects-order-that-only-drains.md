@@ -4,6 +4,6 @@ A model tester found it with two orders during a CA's outage. The audit reported
 
 **Cause.** It expected every emergency to revoke the key that was active at its start.
 
-**Fix.** An ordered rollover must revoke its old key, and the active and standby keys whose publication preceded the order.
+**Fix.** An ordered rollover must revoke its old key, and the active and standby keys whose publication was requested before the order.
 
 **Test.** `TestFinishedOrderHasRevokedExactlyTheKeysThatPrecedeIt`.

@@ -40,7 +40,11 @@ func (h *History) indexOverdueRevocations(events []api.KeyEvent) {
 				}
 			}
 		}
+		loggedAt := k.revocation.requestedAt
 		for _, r := range h.rolloversByRouter[k.router] {
+			if k.SKI == r.NewSKI || loggedAt.After(r.endedAt) {
+				continue // r has not revoked k.
+			}
 			requestedAt := clock.SelectEarliestSet(r.RequestedAt, r.StartedAt)
 			sentAt := clock.SelectLater(requestedAt.Add(timeout), restartedAt.Add(min(timeout, leaseTimeout)-h.processingTime))
 			if r.Emergency && r.Order == "" && !restartedAt.IsZero() && sentAt.Before(event.Time) && r.endedAt.After(event.Time) &&
@@ -54,6 +58,9 @@ func (h *History) indexOverdueRevocations(events []api.KeyEvent) {
 // indexEmergencyDrain sets k.drainStartedAt and k.hasReachedDeadline.
 func (h *History) indexEmergencyDrain(k *key) {
 	revokedAt := k.revocation.requestedAt
+	if k.wasDrained {
+		k.drainStartedAt = k.retiringAt
+	}
 	if k.revocationExemption != ReasonEmergency || h.requestedRevocations[k.SKI] {
 		return
 	}
@@ -118,6 +125,7 @@ func (c *logChecker) hasNonReportingRouter(hops []transition.Hop) bool {
 
 // hadFaultOnPath reports whether, since the settle time before the drain of k, a fault has cut a session that a re-sign of
 // a route with the given hops can need, a signing router of its networks from the repository, or the router of k from its CA.
+// The last does not count in an order, whose routers stop signing before its deadline without their CA.
 func (c *logChecker) hadFaultOnPath(k *key, hops []transition.Hop) bool {
 	start := k.drainStartedAt.Add(-c.settleTime)
 	wasImpaired := func(a, b uint32) bool { return c.signingOutages[asnPair{a, b}].overlapsPeriod(start, c.now) }
@@ -128,8 +136,11 @@ func (c *logChecker) hadFaultOnPath(k *key, hops []transition.Hop) bool {
 		}
 		receiver = hop.ASN
 	}
+	if wasImpaired(c.router.ASN, c.router.ASN) {
+		return true
+	}
 	signer := c.routers[k.router]
-	return wasImpaired(c.router.ASN, c.router.ASN) || signer != nil && slices.ContainsFunc(c.cas[k.ASN], func(ca *inventory.Node) bool {
+	return signer != nil && !c.isRevokedByOrder(k) && slices.ContainsFunc(c.cas[k.ASN], func(ca *inventory.Node) bool {
 		return c.hasFaultAmong(slices.Concat(c.faultsByNode[ca.ID], c.faultsByNode[signer.ID]), start, k.revocation.requestedAt,
 			func(f *fault) bool { return f.Type == faultPartition && f.cutsConnection(ca.ID, signer.ID, scopeAll) })
 	})

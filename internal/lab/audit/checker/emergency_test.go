@@ -50,6 +50,44 @@ func TestEmergencyExemptsALossOnlyAtItsDeadlineOrWithoutADrain(t *testing.T) {
 	})
 }
 
+func TestCompleteDrainExemptsNoLossWhateverElseNamesItsKey(t *testing.T) {
+	const expected = "P2: although its drain was complete"
+	runLogCases(t, []logCase{
+		{"later key revoke", expected, func(l *testLab) {
+			l.addRequest(130, "", "").RevokedSKI = l.oldKey.SKI
+			l.revokeAfterDrain(110, api.DrainComplete)
+		}},
+		{"order that does not cover the key", expected, func(l *testLab) {
+			l.addOrder(9)
+			l.revokeAfterDrain(110, api.DrainComplete).Order = "o"
+		}},
+		{"order that overlaps an earlier emergency", expected, func(l *testLab) {
+			l.addOrder(2)
+			l.addKeyEvent(60, api.EventRolloverFinished, l.oldKey).Rollover = &api.Rollover{
+				ID: "x", Router: "r2", Phase: api.PhasePreempted, Emergency: true, StartedAt: makeTime(55), RevocationAcknowledgedAt: makeTime(58),
+			}
+			l.revokeAfterDrain(110, api.DrainComplete).Order = "o"
+		}},
+	})
+}
+
+func TestOrderExemptsNoLossAfterAPartitionFromTheCA(t *testing.T) {
+	partition := inventory.FaultRecord{Type: faultPartition, Scope: scopeAll, Nodes: []string{"ca:2"}}
+	runLogCases(t, []logCase{
+		{"before the order", "P2: in use", func(l *testLab) {
+			l.addFault(93, 94, partition)
+			l.addOrder(2)
+			l.evidence.Orders[0].Request.At = makeTime(95)
+			l.revokeUsedKey(110).Emergency = true
+		}},
+		{"during a complete drain", "P2: in use", func(l *testLab) {
+			l.addFault(103, 104, partition)
+			l.addOrder(2)
+			l.revokeAfterDrain(110, api.DrainComplete).Order = "o"
+		}},
+	})
+}
+
 func TestEmergencyExemptsALossOnlyAfterAFaultOnThatPath(t *testing.T) {
 	// The lost route has the path r1 - r2 - r3. r5 is another signing peer of r2.
 	for name, test := range map[string]struct {
@@ -72,14 +110,18 @@ func TestEmergencyExemptsALossOnlyAfterAFaultOnThatPath(t *testing.T) {
 			l.inventory.Links = append(l.inventory.Links, inventory.Link{RouterA: "r2", RouterB: "r5"})
 			l.addFault(test.start, test.end, test.fault)
 		}
-		expected := "P2: was in use at its revocation"
+		const violation = "P2: was in use at its revocation"
+		expected, expectedInOrder := violation, violation
 		if test.isExempt {
 			expected = "emergency"
+		}
+		if test.fault.Nodes[0] != "ca:2" {
+			expectedInOrder = expected
 		}
 		runLogCases(t, []logCase{
 			{name + "/complete", expected, func(l *testLab) { addFault(l); l.revokeAfterDrain(110, api.DrainComplete) }},
 			{name + "/stalled", expected, func(l *testLab) { addFault(l); l.revokeAfterDrain(110, api.DrainStalled) }},
-			{name + "/order", expected, func(l *testLab) {
+			{name + "/order", expectedInOrder, func(l *testLab) {
 				addFault(l)
 				l.addOrder(2)
 				l.evidence.Orders[0].Request.At = makeTime(95)
@@ -127,5 +169,30 @@ func TestRestartedCARevokesAnOverdueKeyBeforeItLogsThat(t *testing.T) {
 		{"before the deadline", "P3: lacks key", removeKey(110, 149)},
 		{"after a late start", "emergency", removeKey(180, 185)},
 		{"before that start", "P3: lacks key", removeKey(180, 179)},
+	})
+}
+
+func TestOverdueRevocationCoversOnlyTheKeysThatItsEmergencyRevokes(t *testing.T) {
+	// The new key is lost at second 300, and a later emergency revokes it at revokedAt.
+	loseNewKey := func(newSKI func(*testLab) model.SKI, finishedAt, revokedAt int) func(*testLab) {
+		return func(l *testLab) {
+			l.stageNewKey()
+			l.addFault(105, 110, inventory.FaultRecord{Type: faultCrash, Nodes: []string{"ca:2"}})
+			l.addKeyEvent(200, api.EventKeyRecovered, l.oldKey)
+			l.addKeyEvent(200, api.EventKeyRecovered, l.newKey)
+			l.revokeKey(201, l.oldKey).Emergency = true
+			l.addView(202, nil, l.oldKey)
+			rollover := l.finishRollover(finishedAt)
+			rollover.Emergency, rollover.NewSKI, rollover.RevocationAcknowledgedAt = true, newSKI(l), makeTime(201)
+			l.addView(300, nil, l.newKey)
+			l.dropRoute(300, l.newKey, model.RouteInvalid, transition.CauseKeyRemoved)
+			l.revokeKey(revokedAt, l.newKey).Emergency = true
+		}
+	}
+	getNewSKI, getOtherSKI := func(l *testLab) model.SKI { return l.newKey.SKI }, func(*testLab) model.SKI { return model.SKI{9} }
+	runLogCases(t, []logCase{
+		{"successor", "P3: lacks key", loseNewKey(getNewSKI, 205, 900)},
+		{"successor revoked during the purge", "P3: lacks key", loseNewKey(getNewSKI, 400, 390)},
+		{"standby", "P3: lacks key", loseNewKey(getOtherSKI, 205, 900)},
 	})
 }

@@ -133,5 +133,9 @@ func TestFinishedOrderHasRevokedExactlyTheKeysThatPrecedeIt(t *testing.T) {
 	}
 	runLogCases(t, []logCase{
 		{"newer active key", "", drainOldKey(99)}, {"older active key", "P4: is not revoked", drainOldKey(101)},
+		{"active key requested before the order and acknowledged after it", "P4: is not revoked", func(l *testLab) {
+			l.addKeyEvent(90, api.EventPublicationRequested, l.newKey)
+			drainOldKey(97)(l)
+		}},
 	})
 }

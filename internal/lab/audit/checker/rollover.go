@@ -98,7 +98,7 @@ func (h *History) checkRevokedKeys(findings *Findings, r *rollover, includesStan
 	replacesActiveKey := r.Emergency || !r.NewSKI.IsZero()
 	order := h.findOrder(r)
 	for _, k := range h.keysByASN[r.asn] {
-		if order != nil && k.SKI != r.OldSKI && !k.publication.wasAcknowledgedBy(order.Request.At.Add(-h.clockSkew)) {
+		if order != nil && k.SKI != r.OldSKI && !k.publication.wasRequestedBy(order.Request.At.Add(-h.clockSkew)) {
 			continue // An order leaves the keys that are newer than itself.
 		}
 		wasActive := replacesActiveKey && !k.activatedAt.IsZero() && k.activatedAt.Before(r.StartedAt)
