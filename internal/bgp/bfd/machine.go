@@ -29,7 +29,7 @@ type machine struct {
 	remote packet
 
 	lastReceivedAt, lastSentAt time.Time
-	// lastUpAt is when a packet last left the session up, and isRemoteIndependent is that packet's C bit.
+	// lastUpAt is when a packet last left the session up, and isRemoteIndependent is Change.IsControlPlaneIndependent.
 	lastUpAt            time.Time
 	isRemoteIndependent bool
 	// intervalFraction is the jitter of the current transmit interval.
@@ -68,6 +68,8 @@ func (m *machine) handlePacket(received packet, now time.Time) (failure error) {
 		m.setState(StateUp, diagnosticNone)
 	case local == StateUp && remote == StateDown:
 		m.setState(StateDown, diagnosticNeighborDown)
+		// A peer that reports an expired detection time is running, so its control plane has not caused the failure.
+		m.isRemoteIndependent = m.isRemoteIndependent || received.diagnostic == diagnosticTimeExpired
 		return errPeerSignaledDown
 	}
 	if m.state == StateUp {

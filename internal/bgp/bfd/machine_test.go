@@ -114,6 +114,16 @@ func TestOneWayLossFailsBothSidesAtTheDetectionTimeAndRecovers(t *testing.T) {
 	require.Equal(t, expected, s.failures)
 }
 
+func TestOnlyADownForAnExpiredDetectionTimeIsIndependentOfThePeersControlPlane(t *testing.T) {
+	for _, diagnostic := range []uint8{diagnosticNone, diagnosticTimeExpired} {
+		s := startSimulation(t, testInterval, 3)
+		s.machines[0].isRemoteIndependent = false
+		down := packet{state: StateDown, diagnostic: diagnostic, multiplier: 3, myDiscriminator: 2}
+		require.ErrorIs(t, s.machines[0].handlePacket(down, s.now), errPeerSignaledDown)
+		require.Equal(t, diagnostic == diagnosticTimeExpired, s.machines[0].isRemoteIndependent)
+	}
+}
+
 func TestAdminDownIsNoFailure(t *testing.T) {
 	s := startSimulation(t, testInterval, 3)
 	s.machines[1].setState(StateAdminDown, diagnosticAdminDown)

@@ -45,7 +45,7 @@ type Change struct {
 	// Failure is the cause if the session was up and the path has failed.
 	Failure error
 	// With a Failure, LastUpAt is the clock.Now of the last packet that kept the session up, and
-	// IsControlPlaneIndependent is that packet's C bit.
+	// IsControlPlaneIndependent is that packet's C bit, or true if the peer has reported an expired detection time.
 	LastUpAt                  time.Duration
 	IsControlPlaneIndependent bool
 	// LocalError is set if the session could not start or has stopped running. It says nothing
