@@ -33,6 +33,8 @@ const (
 	FeatureRetainsRoutes Features = 0x80000
 	// FeatureAwaitsTables means that the router has restarted, and withholds End-of-RIB. It outlasts the Restart State bit.
 	FeatureAwaitsTables Features = 0x400000
+	// FeatureAnnouncesDeferral means that the router withholds End-of-RIB only with FeatureAwaitsTables or after a restart round.
+	FeatureAnnouncesDeferral Features = 0x800000
 	// FeatureRetiredKeys means that the router can tell a retired key from a revoked one, and so takes its routes signed.
 	FeatureRetiredKeys Features = 0x4000
 	// FeatureRelayOnly means that the router signs, and obeys FeatureRequiresBGPsec.

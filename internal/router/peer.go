@@ -101,7 +101,7 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 		Families: families, BGPsecSend: send, BGPsecReceive: receive,
 		Markers: true, ExtendedMessage: true,
 		Features: bgp.FeatureExportClass | bgp.FeatureMissingKeys | bgp.FeatureCompactResign | bgp.FeatureReplacementQuery |
-			bgp.FeatureRestartRounds,
+			bgp.FeatureRestartRounds | bgp.FeatureAnnouncesDeferral,
 		GracefulRestart: true, Restarting: r.restarted && !isClosed(r.advertising), RestartTime: r.config.RestartTime.Duration(),
 		RestartFamilies:     families,
 		ForwardingPreserved: selectFamilies(r.kernel.isForwardingPreserved || p.sessions.Load().establishedCount > 0),

@@ -407,7 +407,7 @@ func TestEndedSessionHidesNoGrowthOfAnotherTable(t *testing.T) {
 
 func TestRestartedRouterAwaitsTheTableOfAPathsealPeerUnlessThatWithholdsEndOfRIB(t *testing.T) {
 	h := newHarness(t, time.Hour)
-	h.peerFeatures = bgp.FeatureExportClass | bgp.FeatureRestartRounds
+	h.peerFeatures = bgp.FeatureExportClass | bgp.FeatureRestartRounds | bgp.FeatureAnnouncesDeferral
 	h.config.RestartTime, h.config.ConnectRetry = config.Duration(time.Hour), config.Duration(time.Minute)
 	h.startRouter()
 	h.publishKeys(h.upstreamKey, h.key)
@@ -423,4 +423,12 @@ func TestRestartedRouterAwaitsTheTableOfAPathsealPeerUnlessThatWithholdsEndOfRIB
 	upstream.announceRoutes(0, 5, h.upstreamKey)
 	upstream.send(bgp.AppendExtension(nil, bgp.SubtypeRestartRound, []byte{0}))
 	signed.waitForRoutes(5, h.key)
+}
+
+func TestPeerThatAnnouncesNoDeferralMayWithholdEndOfRIB(t *testing.T) {
+	features := bgp.FeatureExportClass | bgp.FeatureRestartRounds
+	current := &link{session: &bgp.Session{Features: features, Remote: bgp.Capabilities{Features: features}}}
+	require.True(t, current.mayWithholdEndOfRIB())
+	current.session.Remote.Features |= bgp.FeatureAnnouncesDeferral
+	require.False(t, current.mayWithholdEndOfRIB())
 }

@@ -34,7 +34,8 @@ func (l *link) awaitsTable() bool {
 
 // mayWithholdEndOfRIB reports whether a Pathseal peer may have sent all its routes although it has sent no End-of-RIB.
 func (l *link) mayWithholdEndOfRIB() bool {
-	return l.session.Remote.Features.Has(bgp.FeatureAwaitsTables) || l.round.hasReceived.Load() || !l.exchangesRounds() ||
+	features := l.session.Remote.Features
+	return features.Has(bgp.FeatureAwaitsTables) || l.round.hasReceived.Load() || !features.Has(bgp.FeatureAnnouncesDeferral) ||
 		isRelayOnly(l.session)
 }
 

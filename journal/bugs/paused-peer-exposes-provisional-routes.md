@@ -6,6 +6,6 @@ A model tester restarted a router, and paused its signing upstream for 3 s durin
 
 **Fix.** That applies only to a peer that says so: in its OPEN, or by a round. A router that learns of its restart only from a peer sends round 0. Any other peer gets a minute, as a standard one does.
 
-**Cost.** v0.4.0 says it only by a round. If such a peer has restarted too, and awaits a session, the router advertises up to a minute later.
+**Cost.** v0.4.0 says it only by a round, so it [still gets a second](restarted-v040-peer-delays-advertising.md).
 
 **Tests.** `TestRestartedRouterAwaitsTheTableOfAPathsealPeerUnlessThatWithholdsEndOfRIB`, and the script of this name.
