@@ -7,7 +7,7 @@ At a cycle and a hold time of 10 s, [the script](../../knownissues/scripts/long-
 **Fix.** Peers that get retired routes unsigned lose them at 1.95 cycles less that sum, if that is before the retirement ends. A re-sign brings them back. The default timers and cycle give exactly 1.5 cycles, and so do a lab's from a cycle of 200 s.
 `allow_long_timers` turns this off below a cycle of 3 minutes, where it was an exception of P4 already. The script now removes that setting, and still failed without the fix.
 
-**Cost.** With longer timers, those peers have less time for a late re-sign, and get no alternative route meanwhile unless they are a route server's clients.
+**Cost.** With longer timers, those peers have less time for a late re-sign. Those on eBGP get [an alternative](early-withdrawal-ignores-valid-route.md) meanwhile.
 
 | Other option | Why not |
 |---|---|

@@ -15,6 +15,7 @@ import (
 // This file prevents path hiding (RFC 7947 section 2.3). A route server's client that may not have the selected route gets the best
 // alternative that it may have. Only a bit records that, so an alternative is selected again and sent whole whenever it is dequeued.
 // Its re-signs are queued as changes, for which every drain waits. See journal/route-server.md.
+// Any eBGP peer gets an alternative in place of a route that only an expiring key withholds.
 
 // batchAlternatives is the part of a batch that replaces refused routes.
 type batchAlternatives struct {
@@ -32,13 +33,18 @@ type evaluatedRoute struct {
 }
 
 func (p *Pipeline) updateHasClients(tx *rib.Tx) {
-	p.hasClients = slices.ContainsFunc(p.senders, func(sender *Sender) bool { return sender.isClient })
+	p.hasClients = slices.ContainsFunc(p.senders, (*Sender).maySendAlternatives)
 	tx.SetReportsAlternatives(p.hasClients)
+}
+
+// maySendAlternatives is true for a route server's client, and for an eBGP peer from which a selected route may be withheld.
+func (s *Sender) maySendAlternatives() bool {
+	return s.isClient || s.mayWithholdRoutes() && !s.session.Encoding.Internal
 }
 
 // getAlternativeWord returns the prefixes of one word for which an alternative can change what the peer gets.
 func (s *Sender) getAlternativeWord(wordIndex int) uint64 {
-	if !s.isClient {
+	if !s.maySendAlternatives() {
 		return s.external.getWord(wordIndex)
 	}
 	return s.alternatives.GetWord(wordIndex) | ^s.queue.advertised.GetWord(wordIndex)
@@ -50,6 +56,17 @@ func (b *batch) refuseRoute(tx *rib.ReadTx, index rib.Index, prefix bgp.Prefix) 
 		b.refused = append(b.refused, index)
 	} else {
 		b.addWithdrawal(index, prefix)
+	}
+}
+
+// withholdRoute handles a selected route for which isWithheld is true.
+func (b *batch) withholdRoute(tx *rib.ReadTx, index rib.Index, prefix bgp.Prefix) {
+	s := b.sender
+	if !s.isClient && s.maySendAlternatives() && tx.MayHaveAlternative(index) &&
+		s.isExportable(tx, b.export, prefix, tx.GetBest(index), &b.evaluated) {
+		b.refused = append(b.refused, index)
+	} else {
+		b.refuseRoute(tx, index, prefix)
 	}
 }
 
@@ -89,26 +106,30 @@ func (b *batch) appendSignatures(tx *rib.ReadTx, position uint16) []p256.Signatu
 	return tx.AppendBestSignatures(b.signatures, b.routes[position].index)
 }
 
-// selectAlternative returns the best of the routes to a prefix that the export policy accepts and whose unsigned form fits in a message.
+// selectAlternative returns the best of the routes to a prefix that are exportable and not withheld.
 func (s *Sender) selectAlternative(tx *rib.ReadTx, export *policy.Export, index rib.Index, evaluated *evaluatedRoute) rib.Route {
-	prefix, attributes := tx.GetPrefix(index), &evaluated.attributes
+	prefix := tx.GetPrefix(index)
 	return tx.GetBestMatching(index, func(route rib.Route) bool {
-		if route.Source == s.source || !route.State.IsUsable() || s.isWithheld(tx, route.Path) {
-			return false
-		}
-		tx.LoadAccepted(route.Path, attributes)
-		attributes.IsUnsigned = route.State == model.RouteUnsigned
-		originState := roa.NotFound
-		if export.UsesOriginState() {
-			originState = s.pipeline.origins.Validate(prefix.Netip(), attributes.GetOriginASN(s.pipeline.options.ASN))
-		}
-		decision := export.Decide(export.Match(attributes), prefix, originState)
-		if decision.Reason != policy.ReasonAccepted {
-			return false
-		}
-		export.Apply(decision, attributes, prefix.Family, &evaluated.outgoing)
-		return int(prefix.Bits) <= evaluated.sizeProbe.measureUnsigned(s, attributes, &evaluated.outgoing, prefix.Family)
+		return route.Source != s.source && route.State.IsUsable() && !s.isWithheld(tx, route.Path) &&
+			s.isExportable(tx, export, prefix, route, evaluated)
 	})
+}
+
+// isExportable reports whether the export policy accepts route, and whether its unsigned form fits in a message.
+func (s *Sender) isExportable(tx *rib.ReadTx, export *policy.Export, prefix bgp.Prefix, route rib.Route, evaluated *evaluatedRoute) bool {
+	attributes := &evaluated.attributes
+	tx.LoadAccepted(route.Path, attributes)
+	attributes.IsUnsigned = route.State == model.RouteUnsigned
+	originState := roa.NotFound
+	if export.UsesOriginState() {
+		originState = s.pipeline.origins.Validate(prefix.Netip(), attributes.GetOriginASN(s.pipeline.options.ASN))
+	}
+	decision := export.Decide(export.Match(attributes), prefix, originState)
+	if decision.Reason != policy.ReasonAccepted {
+		return false
+	}
+	export.Apply(decision, attributes, prefix.Family, &evaluated.outgoing)
+	return int(prefix.Bits) <= evaluated.sizeProbe.measureUnsigned(s, attributes, &evaluated.outgoing, prefix.Family)
 }
 
 // FindAdvertisedRoute returns the route that the peer has or is about to get, if it has been sent one.

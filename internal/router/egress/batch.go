@@ -206,8 +206,12 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 			b.addWithdrawal(index, prefix)
 			continue
 		}
-		if isFromPeer || s.isWithheld(tx, key.path) {
+		if isFromPeer {
 			b.refuseRoute(tx, index, prefix)
+			continue
+		}
+		if s.isWithheld(tx, key.path) {
+			b.withholdRoute(tx, index, prefix)
 			continue
 		}
 		b.extendRun(key)

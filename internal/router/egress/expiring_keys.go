@@ -28,7 +28,10 @@ func (p *Pipeline) SetExpiringKeys(keys rib.KeySet) {
 	if len(changed) == 0 {
 		return
 	}
-	p.options.Table.Update(transition.CauseKeyRemoved, func(*rib.Tx) { p.expiringKeys = keys })
+	p.options.Table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) {
+		p.expiringKeys = keys
+		p.updateHasClients(tx)
+	})
 	affected := p.findDependents(changed)
 	for _, sender := range p.listSenders() {
 		if affected.Len() > 0 && !sender.sendsRetiredRoutesSigned() {

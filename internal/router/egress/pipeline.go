@@ -61,7 +61,7 @@ type Pipeline struct {
 	// The table's lock guards the remaining fields.
 	// hintSenders are the senders that add hints to their re-signs.
 	senders, hintSenders []*Sender
-	// hasClients means that one of senders is to a route server's client.
+	// hasClients means that maySendAlternatives is true for one of senders.
 	hasClients bool
 	hints      *hintStore
 	key        *SigningKey
