@@ -66,8 +66,14 @@ func (c Cycle) DrainProgressInterval() time.Duration {
 // just before. See ComputeEarlyWithdrawal, and journal/bugs/skipped-router-drops-routes-on-return.md for why it is the same everywhere.
 func (c Cycle) RetiredKeyTimeout() time.Duration { return c.FreshnessLimit() * 3 / 4 }
 
+// LegacyRetentionLimit is how long a route may be retained across a legacy hop after RetiredKeyTimeout.
+// It leaves a margin of 0.05 cycle for the withdrawal.
+func (c Cycle) LegacyRetentionLimit() time.Duration {
+	return c.FreshnessLimit() - c.RetiredKeyTimeout() - time.Duration(c)/20
+}
+
 // ComputeEarlyWithdrawal returns by how much RetiredKeyTimeout is too long for a legacy peer that keeps a failed router's routes for
-// retentionTime. It leaves a margin of 0.05 cycle for the withdrawal, and is zero for the default timers and cycle.
+// retentionTime. It is zero for the default timers and cycle.
 func (c Cycle) ComputeEarlyWithdrawal(retentionTime time.Duration) time.Duration {
-	return max(c.RetiredKeyTimeout()+retentionTime+time.Duration(c)/20-c.FreshnessLimit(), 0)
+	return max(retentionTime-c.LegacyRetentionLimit(), 0)
 }

@@ -170,7 +170,7 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 	r.ingress = ingress.NewPipeline(ingress.Options{
 		StoreHints: func(tx *rib.Tx, index rib.Index, hints []p256.Hint) { r.egress.StoreHints(tx, index, hints) },
 		Table:      r.table, Recorder: &r.recorder, ASN: config.ASN,
-		RestartTime:    config.RestartTime.Duration(),
+		RestartTime: config.RestartTime.Duration(), DeferralLimit: r.cycle.LegacyRetentionLimit(),
 		RetentionLimit: r.cycle.FreshnessLimit(), RevalidationTimeout: r.cycle.InputBarrierTimeout(),
 		GetValidator: func() ingress.Validator { return r.views.getSnapshot() },
 		OnPending: func(*ingress.Receiver) {

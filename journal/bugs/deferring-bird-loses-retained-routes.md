@@ -4,8 +4,8 @@ A model tester restarted BIRD gracefully while one of its other peers was down. 
 
 **Cause.** Only a Pathseal peer's retention was extended without progress.
 
-**Fix.** It is also extended for a connected peer that has set the Restart State bit, and had sent no UPDATE at the start of the period. The limit of two cycles less the hold time stays.
+**Fix.** It is also extended for a connected peer that has set the Restart State bit, and had sent no UPDATE at the start of the period. The limit is [0.45 cycle](deferring-legacy-peer-outlasts-retirement.md).
 
-**Cost.** A peer that restarts, stays connected and never sends a table keeps its routes for 18.5 minutes instead of 2.
+**Cost.** A peer that restarts, stays connected and never sends a table keeps its routes for 4.5 minutes instead of 2.
 
 **Tests.** `TestRetentionLastsWhileARestartedStandardPeerDefersItsTable`, and the script of this name.

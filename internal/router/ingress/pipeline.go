@@ -45,6 +45,8 @@ type Options struct {
 	RestartTime time.Duration
 	// RetentionLimit is how long after a peer's failure progress of its table can extend the retention.
 	RetentionLimit time.Duration
+	// DeferralLimit replaces RetentionLimit for a restarted standard peer that defers its table.
+	DeferralLimit time.Duration
 	// RevalidationTimeout is how long Revalidate waits for one peer.
 	RevalidationTimeout time.Duration
 	GetValidator        func() Validator

@@ -28,6 +28,8 @@ type retention struct {
 	isRenegotiation bool
 	// On clock.Now, reconnectDeadline is when the routes expire without a session, and deadline is the limit of extensions.
 	reconnectDeadline, deadline time.Duration
+	// deferralDeadline is the limit of extensions for a standard peer that has sent no UPDATE.
+	deferralDeadline time.Duration
 	// isDeadlineStrict means that deadline also limits the first period of a new session, because it leaves the peer time to advertise.
 	isDeadlineStrict bool
 	// initialUpdateCount is the receiver's updateCount at the start of the latest session.
@@ -117,6 +119,7 @@ func (r *Receiver) EndSession() {
 		} else {
 			r.dropRetained(transition.CauseSession, allFamilies)
 			r.retention.deadline = r.computeRetentionDeadline(r.session)
+			r.retention.deferralDeadline = clock.Now() + r.pipeline.options.DeferralLimit
 			r.retentionDeadline.Store(int64(r.retention.deadline))
 			r.retention.isDeadlineStrict = model.ComputeDeferralLimit(r.pipeline.options.RetentionLimit, r.session.HoldTime, timeout) > 0
 		}
@@ -200,7 +203,7 @@ func (r *Receiver) stopRetentionTimer() {
 
 // setRetentionTimer withdraws the retained routes after timeout, unless the peer has replaced some of them meanwhile, or is a
 // connected Pathseal router. That withholds End-of-RIB only while it awaits tables of its own, which may replace no route for a long time.
-// Any other restarted peer sends no UPDATE while it does so (RFC 4724 section 4.1).
+// Any other restarted peer sends no UPDATE while it does so (RFC 4724 section 4.1), and gets Options.DeferralLimit.
 func (r *Receiver) setRetentionTimer(timeout time.Duration) {
 	if r.retention.timer != nil {
 		r.retention.timer.Stop()
@@ -212,10 +215,14 @@ func (r *Receiver) setRetentionTimer(timeout time.Duration) {
 			if r.retention.timer != timer {
 				return
 			}
-			extension := min(r.pipeline.options.RestartTime, r.retention.deadline-clock.Now())
-			isAwaitingTables := r.session != nil && (isPathseal(r.session) || wasDeferring && r.session.Remote.Restarting) &&
-				!r.pipeline.options.IsRelayOnly(r.session)
-			if count := r.countRetainedRoutes(); count > 0 && (count < previousCount || isAwaitingTables) && extension > 0 {
+			count, deadline := r.countRetainedRoutes(), time.Duration(0)
+			switch isConnected := r.session != nil && !r.pipeline.options.IsRelayOnly(r.session); {
+			case count < previousCount || isConnected && isPathseal(r.session):
+				deadline = r.retention.deadline
+			case isConnected && wasDeferring && r.session.Remote.Restarting:
+				deadline = min(r.retention.deadline, r.retention.deferralDeadline)
+			}
+			if extension := min(r.pipeline.options.RestartTime, deadline-clock.Now()); count > 0 && extension > 0 {
 				r.setRetentionTimer(extension)
 			} else {
 				r.dropRetained(transition.CauseSession, allFamilies)
