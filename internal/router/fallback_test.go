@@ -197,3 +197,15 @@ func TestRouterThatRestartsWithoutAViewNamesTheKeysOfRoutesThatItHadRejected(t *
 	legacy.waitForKeyCommunities(0, h.originKey)
 	legacy.waitForKeyCommunities(1)
 }
+
+func TestRouterSavesItsRevokedRoutesWhenItStops(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	upstream, _, _ := h.startFabric()
+	h.publishKeys(h.upstreamKey, h.key)
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Invalid: 1})
+	h.stop()
+	content, err := os.ReadFile(filepath.Join(h.config.DataDirectory.String(), revokedRoutesFileName))
+	require.NoError(t, err)
+	assert.Contains(t, string(content), makePrefix(0).String())
+}

@@ -39,14 +39,15 @@ func (r *router) loadRevokedRoutes() {
 	}
 }
 
-// saveRevokedRoutes keeps the file current until ctx ends. A failed write is repeated.
+// saveRevokedRoutes keeps the file current, for the last time after ctx has ended. A failed write is repeated.
 func (r *router) saveRevokedRoutes(ctx context.Context) error {
 	var writer durable.TimeoutWriter
 	saved := revokedPathsByPeer{}
 	path := r.getRevokedRoutesPath()
 	_, err := os.Stat(path)
 	isOutdated := err == nil
-	for delay := time.Duration(0); clock.Sleep(ctx, delay); {
+	for delay, isRunning := time.Duration(0), true; isRunning; {
+		isRunning = clock.Sleep(ctx, delay)
 		startedAt, current := time.Now(), revokedPathsByPeer{}
 		for _, p := range r.peers.listPeers() {
 			if paths := p.receiver.ListRevokedPaths(); len(paths) > 0 {

@@ -5,7 +5,7 @@ A model tester cut off a router that had rejected a foreign peer's routes under 
 **Cause.** An unsigned route from another vendor has no path keys, so nothing related it to the signed one that it replaced.
 
 **Fix.** The router remembers the prefix, AS_PATH and revoked keys of each such route. While only its own offer keeps that peer from signing, a route with the same prefix and path gets those keys as path keys.
-The router then rejects it or, without a view, names the keys to its peers. The list outlasts sessions, and is in `revoked-routes.v1` within 3 s, or a minute for a whole table. It omits an eBGP peer's own key, on which an unsigned route does not depend.
+The router then rejects it or, without a view, names the keys to its peers. The list outlasts sessions, and is in `revoked-routes.v1` within 3 s, or a minute for a whole table, and at a clean stop (`TestRouterSavesItsRevokedRoutesWhenItStops`). A crash before that loses it, as a model tester showed in 1 of 8 runs. It omits an eBGP peer's own key, on which an unsigned route does not depend.
 
 **Cost.** A re-sign changes no unsigned route. So one that reaches the peer during the fallback leaves its route rejected until the view returns.
 
