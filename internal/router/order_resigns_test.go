@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 // orderFabric is a router at the start of an order: the standby keys of all networks have been revoked, and no probe has arrived.
@@ -20,6 +22,11 @@ type orderFabric struct {
 
 // startOrderFabric takes 10 ms for each of originKeyCount keys to end a postponement.
 func startOrderFabric(t *testing.T, originKeyCount int) *orderFabric {
+	return startFabricWithRemovedKeys(t, originKeyCount, false)
+}
+
+// startFabricWithRemovedKeys removes an unused key of each network: a standby key, or one at the end of its retirement.
+func startFabricWithRemovedKeys(t *testing.T, originKeyCount int, areRetired bool) *orderFabric {
 	f := &orderFabric{harness: newHarness(t, time.Hour)}
 	var standbyKeys []*testKey
 	for index, asn := range []uint32{originASN, upstreamASN, routerASN} {
@@ -36,6 +43,13 @@ func startOrderFabric(t *testing.T, originKeyCount int) *orderFabric {
 	f.upstream.announceRoutes(originKeyCount, originKeyCount+1, f.originKeys[0], f.upstreamKey)
 	f.downstream.waitForRoutes(originKeyCount+1, f.key)
 	f.keys = slices.Concat(f.originKeys, f.newKeys[:], []*testKey{f.upstreamKey, f.key})
+	if areRetired {
+		for _, key := range append(standbyKeys, f.originKey) {
+			f.retiredKeys = append(f.retiredKeys, rtr.RetiredKey{KeyID: key.getID(), RevokedAt: time.Now()})
+		}
+		f.publishKeys(f.keys...)
+		f.retiredKeys = nil
+	}
 	f.publishKeys(f.keys...)
 	return f
 }
@@ -84,6 +98,14 @@ func TestOrderPostponesNoResignForeverIfTheOwnKeyStays(t *testing.T) {
 func TestRevocationOfASentKeyEndsTheExpectationOfAnOrder(t *testing.T) {
 	f := startOrderFabric(t, 4000)
 	f.publishKeys(slices.Delete(f.keys, 1, 2)...)
+	startTime := time.Now()
+	f.deliverKey(f.newKeys[2])
+	f.waitForSigner(f.newKeys[2])
+	assert.Less(t, time.Since(startTime), 30*time.Second, "a postponement lasts 41 s")
+}
+
+func TestEndsOfRetirementsDoNotLookLikeAnOrder(t *testing.T) {
+	f := startFabricWithRemovedKeys(t, 4000, true)
 	startTime := time.Now()
 	f.deliverKey(f.newKeys[2])
 	f.waitForSigner(f.newKeys[2])

@@ -185,7 +185,7 @@ func (a *viewApplier) switchSnapshot(current *validationSnapshot, changes keyCha
 	if len(absent)+len(changes.retired) > 0 {
 		a.table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) {
 			a.egress.ReleaseResigns(tx, absent)
-			a.egress.ExpectRollovers(tx, absent)
+			a.egress.ExpectRollovers(tx, slices.DeleteFunc(slices.Clone(absent), previous.isRetired))
 			a.egress.ForgetKeys(tx, slices.Concat(absent, changes.retired))
 		})
 	}
