@@ -158,7 +158,11 @@ func TestFaultyRelayCostsOnlyTime(t *testing.T) {
 			}
 			faulty.connectToRouter(star, "c")
 			star.watchRoutes("b", "c", "e")
-			heal := star.blockCaches("b", "c", "e")
+			// While b and e have their caches, their paths are as short as the faulty one, and c might never try that.
+			healPeers := star.blockCaches("b", "e")
+			testutil.WaitUntil(t, starTimeout, "b uses the relay", func() bool { return len(star.listRelayPeers("b")) == 3 })
+			star.waitForRelayPeers("e", "c", "c")
+			heal := star.blockCaches("c")
 			star.waitForRelayPeers("c", "b", "b")
 			star.waitForRelayPeers("e", "c", "c")
 			star.waitForBest(starValid, "c", "e")
@@ -169,6 +173,7 @@ func TestFaultyRelayCostsOnlyTime(t *testing.T) {
 			assert.Positive(t, faulty.acceptedCount.Load())
 			assert.EqualValues(t, 1, faulty.sessionCount.Load())
 			heal()
+			healPeers()
 			star.checkRecovery()
 			faulty.mutex.Lock()
 			defer faulty.mutex.Unlock()
