@@ -74,6 +74,7 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [incremental-views](incremental-views.md) | A router holds keys and records in tables whose versions share the unchanged networks | Each view copied and compared all keys, for each cache |
 | [order-resigns](order-resigns.md) | Routers infer the keys of an order from the revocation of the standby keys | Probes arrived too late to postpone any re-sign |
 | [gates-and-fallback](gates-and-fallback.md) | Gates wait where the fallback cannot help; count probes for the dry run | `complete` means that no route depends on the key |
+| [report-index](report-index.md) | Gates on bit sets; no renumbering for a joiner; long pauses that the last report ends | The leader no longer limits an order; faster passes alone starved a slow host |
 | [control-path-at-scale](control-path-at-scale.md) | Indexed answers, pipelined Raft, and fewer views while many keys roll | 1,700 keys at once on fresh tables: 156 s to 63 s |
 | [control-path-growth](control-path-growth.md) | A packed ledger, a stored mirror, one report stream per follower, and queues under overload | A restarted cache reads a 27th; half the memory with ten years; the leader's targets are missed |
 | [control-path-round-trips](control-path-round-trips.md) | Writes and pushed reads without a confirmed read; work per change instead of per key or record | An emergency across sites: 1.1 s to 0.66 s in a small federation; the full size still misses its targets |

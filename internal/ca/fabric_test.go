@@ -50,7 +50,7 @@ func startMockFabric(f *fixture) *mockFabric {
 	m.validator = testutil.Must(rpki.NewValidator(rpki.NewTAL(certificate), certificate.Raw))
 	m.forwarder = report.NewForwarder(report.ForwarderOptions{
 		Client: report.NewClient(f.newClient(0, identity.RoleCache).HTTP, replicas, testCycle), Cycle: testCycle, Push: true,
-		OnProbes: func(lists []api.ProbeList, _ int) {
+		OnProbes: func(lists []api.ProbeList) {
 			m.runLocked(func() {
 				m.probes = nil
 				for _, list := range lists {

@@ -39,7 +39,7 @@ func startBusyCache(t *testing.T) *busyCache {
 	}
 	forwarder = NewForwarder(ForwarderOptions{
 		Client: connectClient(cache.server, 64501, identity.RoleCache), Cycle: testCycle, Push: true,
-		OnProbes: func(lists []api.ProbeList, _ int) {
+		OnProbes: func(lists []api.ProbeList) {
 			probes := joinProbeLists(lists)
 			cache.listCount.Add(1)
 			report.Answers = nil

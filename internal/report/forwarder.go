@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -35,8 +34,8 @@ type ForwarderOptions struct {
 	Cycle  time.Duration
 	// Push enables the long-poll for probes. Without it, probes arrive every 0.1 cycle.
 	Push bool
-	// OnProbes receives the complete lists after each change, and the number of drain probes in the federation. Calls do not overlap.
-	OnProbes func(lists []api.ProbeList, probeCount int)
+	// OnProbes receives the complete lists after each change. Calls do not overlap.
+	OnProbes func([]api.ProbeList)
 	// OnAwaitedPosition, which may be nil, receives the latest position that an emergency waits for in every view.
 	OnAwaitedPosition func(model.Position)
 	// ListStandardClients, which may be nil, returns the source addresses of the cache's standard RTR sessions.
@@ -68,27 +67,6 @@ type Forwarder struct {
 	hasDecodingFailed atomic.Bool
 	// localAddress is the source of the latest connection to a replica.
 	localAddress atomic.Pointer[net.Addr]
-}
-
-type forwardedReport struct {
-	// report has a set of answers in the order of compareByKey.
-	report     api.RouterReport
-	reporterID uint64
-	receivedAt time.Time
-	isSent     bool
-	// isDisconnected is set by MarkDisconnected.
-	isDisconnected bool
-	// detailsDigest is computeDetailsDigest, and areDetailsSent is isSent for the details, which outlast many reports.
-	detailsDigest  uint64
-	areDetailsSent bool
-	// summary and listed stand for the answers to the list of summarizedAt.
-	summary      answerSummary
-	listed       []api.ProbeAnswer
-	summarizedAt *islandList
-	// assignmentDigest is that of the probes from which summarizedAt was taken.
-	assignmentDigest uint64
-	// probeCount is the length of the router's list at the last summary of this report or an earlier one.
-	probeCount int
 }
 
 // NewForwarder returns a forwarder that does nothing until Run is called.
@@ -147,14 +125,6 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 	}
 }
 
-// isCompletedBy reports whether answers differ from those of r, and leave no probe of the router pending.
-// Such a report is small, and the last of an island's opens its gates.
-func (r *forwardedReport) isCompletedBy(answers []api.ProbeAnswer) bool {
-	return len(answers) >= max(r.probeCount, 1) &&
-		!slices.ContainsFunc(answers, func(answer api.ProbeAnswer) bool { return answer.RouteCount > 0 }) &&
-		!slices.Equal(answers, r.report.Answers)
-}
-
 // MarkDisconnected tells the leader that report was the last one of a router whose process seems to have ended.
 // It does nothing if another report has followed, and does not block.
 func (f *Forwarder) MarkDisconnected(report api.RouterReport) {
@@ -164,11 +134,6 @@ func (f *Forwarder) MarkDisconnected(report api.RouterReport) {
 		entry.isDisconnected, entry.isSent = true, false
 		notify.Send(f.changed)
 	}
-}
-
-func hasSameContent(x, y api.RouterReport) bool {
-	return x.Incarnation == y.Incarnation && x.Position == y.Position && x.Fresh == y.Fresh &&
-		slices.Equal(x.DegradedASNs, y.DegradedASNs) && slices.Equal(x.Answers, y.Answers) && reflect.DeepEqual(x.Details, y.Details)
 }
 
 // Run forwards until ctx ends.
@@ -282,27 +247,6 @@ func (f *Forwarder) collectBatch() ([]packedReport, knownProbes) {
 	return batch, known
 }
 
-// updateSummary reports whether the leader may lack part of the summary.
-func (r *forwardedReport) updateSummary(known knownProbes) bool {
-	if !known.hasIslands() {
-		r.summary, r.listed, r.summarizedAt = answerSummary{}, r.report.Answers, nil
-		return false
-	}
-	list := known.getIslandList(r.reporterID)
-	r.probeCount = len(list.probes)
-	isReassigned := r.assignmentDigest != known.assignmentDigest && r.summary.through > 0
-	if r.assignmentDigest = known.assignmentDigest; r.summarizedAt == list {
-		return isReassigned
-	}
-	summary, listed := list.summarizeAnswers(r.report.Answers)
-	hasChanged := isReassigned || summary.through > r.summary.through || !slices.Equal(listed, r.listed)
-	for change := range sortedset.Diff(r.summary.zeros, summary.zeros, cmp.Compare) {
-		hasChanged = hasChanged || !change.Withdraw
-	}
-	r.summary, r.listed, r.summarizedAt = summary, listed, list
-	return hasChanged
-}
-
 func (f *Forwarder) markAllUnsent() {
 	f.reportsMutex.Lock()
 	defer f.reportsMutex.Unlock()
@@ -378,11 +322,8 @@ func (f *Forwarder) setProbes(next knownProbes, awaitedPositions []model.Positio
 	if len(awaitedPositions) > 0 && f.options.OnAwaitedPosition != nil {
 		f.options.OnAwaitedPosition(awaitedPositions[len(awaitedPositions)-1])
 	}
-	hasChanged := next.assignmentDigest != previous.assignmentDigest || !slices.Equal(next.probes, previous.probes)
-	if hasChanged || next.probeCount != previous.probeCount {
-		f.options.OnProbes(next.listProbeLists(), next.probeCount)
-	}
-	if hasChanged {
+	if next.assignmentDigest != previous.assignmentDigest || !slices.Equal(next.probes, previous.probes) {
+		f.options.OnProbes(next.listProbeLists())
 		f.markOutdatedSummaries(next)
 	}
 }

@@ -19,8 +19,6 @@ type knownProbes struct {
 	islandIDs map[uint64]uint64
 	// lists has an entry for each of those islands, and for federationID.
 	lists map[uint64]*islandList
-	// probeCount counts the drain probes of the federation.
-	probeCount int
 }
 
 // islandList holds the probes of one island and those of the federation, sorted by number.
@@ -58,11 +56,10 @@ func (k knownProbes) getIslandList(reporterID uint64) *islandList {
 func (k knownProbes) applyResponse(response probeResponse) (next knownProbes, err error) {
 	next.version = response.Version
 	if islands := response.Islands; islands != nil {
-		next.assignmentDigest, next.probeCount = islands.AssignmentDigest, islands.ProbeCount
+		next.assignmentDigest = islands.AssignmentDigest
 		next.probes, next.islandIDs, err = k.decodeIslands(islands)
 	} else {
 		next.probes, err = response.unpackFederationProbes()
-		next.probeCount = len(next.probes)
 	}
 	byIsland := map[uint64][]addressedProbe{}
 	for _, probe := range next.probes {

@@ -45,7 +45,6 @@ type probeHistory struct {
 	// awaitedPositions is that of probeResponse, and last gained a position in version awaitedNumber.
 	awaitedPositions []model.Position
 	awaitedNumber    uint64
-	drainProbeCount  int
 	// encodings maps each encodingKey to the result of encodeProbes, which most caches of a large island share.
 	encodings *sync.Map
 	// nextVersionAt is the earliest time of the next version, unless an island has changed.
@@ -75,7 +74,7 @@ func (h *probeHistory) addVersion(number uint64, probes []addressedProbe) (islan
 
 // encodeProbes returns the probes of a cache's islands, as a difference if the cache has a retained version for the same routers.
 func (h *probeHistory) encodeProbes(request *cacheRequest, assigned *assignment) *islandProbes {
-	result := &islandProbes{AssignmentDigest: assigned.digest, ProbeCount: h.drainProbeCount}
+	result := &islandProbes{AssignmentDigest: assigned.digest}
 	known := request.Known
 	result.IsDifference = request.AssignmentDigest == assigned.digest && known.Generation == h.version.Generation &&
 		known.Number >= h.oldestNumber && known.Number <= h.version.Number
@@ -189,7 +188,6 @@ func (s *Server) refreshProbes(now time.Time) {
 	}
 	history.nextVersionAt = now.Add(limitInterval(time.Duration(len(history.probes)) * publicationIntervalPerProbe))
 	changedIDs := history.addVersion(aggregator.probeVersion, aggregator.listAddressedProbes())
-	history.drainProbeCount = aggregator.probeCount
 	next := emergencyState{rounds: api.EmergencyProbeRounds{}, purgePositions: aggregator.listAwaitedPositions()}
 	if next.hasAdditionsTo(emergencyState{purgePositions: history.awaitedPositions}) {
 		history.awaitedNumber, changedIDs[federationID] = history.version.Number, true

@@ -161,7 +161,7 @@ func TestProbeRoundAndLeaderChangeLatency(t *testing.T) {
 			var sequence uint64
 			forwarder = NewForwarder(ForwarderOptions{
 				Client: connectClient(server, 64501, identity.RoleCache), Cycle: testCycle, Push: push,
-				OnProbes: func(lists []api.ProbeList, _ int) {
+				OnProbes: func(lists []api.ProbeList) {
 					probes := joinProbeLists(lists)
 					for _, probe := range probes {
 						sequence++

@@ -25,7 +25,7 @@ import (
 
 // startForwarder runs a cache with push. onProbes may be nil.
 func startForwarder(t *testing.T, client *Client, onProbes func(*Forwarder, []api.ProbeList)) (forwarder *Forwarder) {
-	forwarder = NewForwarder(ForwarderOptions{Client: client, Cycle: testCycle, Push: true, OnProbes: func(lists []api.ProbeList, _ int) {
+	forwarder = NewForwarder(ForwarderOptions{Client: client, Cycle: testCycle, Push: true, OnProbes: func(lists []api.ProbeList) {
 		if onProbes != nil {
 			onProbes(forwarder, lists)
 		}

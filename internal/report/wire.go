@@ -104,8 +104,6 @@ type islandProbes struct {
 	IsDifference        bool   `json:"is_difference,omitempty"`
 	PackedProbes        []byte `json:"packed_probes,omitempty"`
 	PackedRemovedProbes []byte `json:"packed_removed_probes,omitempty"`
-	// ProbeCount counts the drain probes of the federation.
-	ProbeCount int `json:"probe_count,omitempty"`
 }
 
 type packedReport struct {
