@@ -9,6 +9,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/host"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/failover"
@@ -52,7 +53,7 @@ func runCache(ctx context.Context, configPath string, discardingSync DiscardingS
 	var reader *fetcher
 	forwarder := report.NewForwarder(report.ForwarderOptions{
 		Client: report.NewClient(reportTransport.HTTP, settings.Repository, cycle), Cycle: cycle, Push: settings.Push,
-		OnProbes:            server.SetProbeLists,
+		OnProbes:            func(lists []api.ProbeList) { server.SetProbeLists(lists) },
 		Logger:              node.Logger,
 		ListenAddress:       settings.Listen,
 		OnAwaitedPosition:   func(position model.Position) { reader.expediteRead(position) },
