@@ -62,6 +62,7 @@ func (s *Scanner) addBacklog(event *transition.Event) {
 	if peer == nil {
 		return
 	}
+	addKeyedPeriod(s.loggedBacklogs, event.Peer, event.QueuedAt, s.now.Add(s.clockSkew))
 	period := Interval{event.QueuedAt.Add(-s.processingTime), s.now.Add(s.clockSkew)}
 	if event.Pending {
 		period.End = s.now.Add(s.settleTime) // The next record replaces this one, unless the session or the log ends first.

@@ -189,3 +189,43 @@ func TestExternalUpdateWithoutAChangeIsNotKept(t *testing.T) {
 		t.Errorf("expected no external update, got %v", updates)
 	}
 }
+
+// These are the times of a full-size lab, whose settle time is 271 s. r2 changes its route at second 110.
+func TestPromptConfirmationExplainsAWithdrawalInABacklog(t *testing.T) {
+	const unexplained = "P2: no input of the lab changed this prefix"
+	const queuedAt, receivedAt = 192, 390
+	withdrawLate := func(l *testLab, prefix netip.Prefix, isLoss bool) {
+		l.routesPerHost, l.otherOrigins = 130_400_000, []uint32{1}
+		l.withdrawExternalRoute(queuedAt, "r3", prefix, isLoss)
+		for index := len(l.logs["r3"]) - 2; index < len(l.logs["r3"]); index++ {
+			l.logs["r3"][index].Time = makeTime(receivedAt)
+		}
+	}
+	runLogCases(t, []logCase{
+		{"within the backlog", "best_external_route", func(l *testLab) {
+			withdrawLate(l, testPrefix, false)
+			l.addBacklog("r2", "r3", 154, 423, false)
+		}},
+		{"the backlog is shorter than the settle time", "best_external_route", func(l *testLab) {
+			withdrawLate(l, testPrefix, false)
+			l.addBacklog("r2", "r3", queuedAt, receivedAt+1, false)
+		}},
+		{"the last route", "P2: exempts no loss", func(l *testLab) {
+			withdrawLate(l, testPrefix, true)
+			l.addBacklog("r2", "r3", 154, 423, false)
+		}},
+		{"confirmed for another prefix", unexplained, func(l *testLab) {
+			withdrawLate(l, otherPrefix, false)
+			l.addBacklog("r2", "r3", 154, 423, false)
+		}},
+		{"without a backlog", unexplained, func(l *testLab) { withdrawLate(l, testPrefix, false) }},
+		{"the backlog had ended", unexplained, func(l *testLab) {
+			withdrawLate(l, testPrefix, false)
+			l.addBacklog("r2", "r3", 154, 370, false)
+		}},
+		{"the backlog is another session's", unexplained, func(l *testLab) {
+			withdrawLate(l, testPrefix, false)
+			l.addBacklog("r2", "r1", 154, 423, false)
+		}},
+	})
+}

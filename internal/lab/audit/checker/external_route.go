@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"slices"
 	"sort"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 // This file matches the UPDATEs of the unsigned best external route that a signing router advertises over iBGP after a change,
 // until its peer confirms the replacement. That route's later UPDATEs have no best-route change of their own.
 
-// ExternalUpdate says that a router queued further UPDATEs of its best external routes to a peer, long after the change that began them.
+// ExternalUpdate says that a router queued further UPDATEs of its best external routes to a peer, after the change that began them.
 type ExternalUpdate struct {
 	// Class is that of the prefixes with the indexes from FirstPrefix to before EndPrefix.
 	Class, FirstPrefix, EndPrefix int32
@@ -91,7 +92,6 @@ func (s *Scanner) addExternalUpdates(event *transition.Event) {
 		added := ExternalUpdate{s.classes[index], index, index + 1, int64(s.lastChangeSeconds[index]), event.QueuedAt.UnixMilli()}
 		switch last := len(updates) - 1; {
 		case added.ChangeSecond == 0: // No change can explain it. A lab's start logs one for most prefixes of some routers.
-		case s.now.Sub(time.Unix(added.ChangeSecond, 0)) < s.settleTime/2:
 		case last >= 0 && compareExternalUpdates(updates[last], added) == 0 &&
 			updates[last].EndPrefix == index && updates[last].ChangeSecond == added.ChangeSecond:
 			updates[last].EndPrefix++
@@ -100,6 +100,19 @@ func (s *Scanner) addExternalUpdates(event *transition.Event) {
 		}
 	}
 	s.activity.ExternalUpdates[event.Peer] = updates
+}
+
+// finishExternalUpdates sorts the updates of each session. To save memory, it deletes those that the peer received within the settle time
+// of their change, which explains them. One from the first half of that time can be later only if a backlog lasts until its end.
+func (s *Scanner) finishExternalUpdates() {
+	for peer, updates := range s.activity.ExternalUpdates {
+		updates = slices.DeleteFunc(updates, func(update ExternalUpdate) bool {
+			changedAt := time.Unix(update.ChangeSecond, 0)
+			return time.UnixMilli(update.QueuedAt).Sub(changedAt) < s.settleTime/2 &&
+				!s.loggedBacklogs[peer].containsTime(changedAt.Add(s.settleTime))
+		})
+		s.activity.ExternalUpdates[peer] = slices.SortedFunc(slices.Values(updates), compareExternalUpdates)
+	}
 }
 
 // getExternalRouteLifetime returns for how long after a change a router can queue an UPDATE of its best external route

@@ -72,6 +72,8 @@ type testLab struct {
 	otherOrigins []uint32
 	// routerWithoutPacked names the router whose dump does not offer the packed format.
 	routerWithoutPacked string
+	// routesPerHost extends the time allowances to those of a larger lab.
+	routesPerHost int
 }
 
 // newTestLab returns a converged lab in which a scheduled rollover of r2 starts at second 100.
@@ -257,6 +259,8 @@ func (l *testLab) cutOffRouter(second int) {
 // buildHistory configures testPrefix at r1, and otherPrefix at the networks in otherOrigins.
 func (l *testLab) buildHistory() *History {
 	fabric := NewFabric(l.inventory)
+	fabric.settleTime += time.Duration(l.routesPerHost) * settleTimePerRoute
+	fabric.processingTime += time.Duration(l.routesPerHost) * processingPerRoute
 	prefixes := map[uint32][]netip.Prefix{1: {testPrefix}}
 	for _, asn := range l.otherOrigins {
 		prefixes[asn] = append(prefixes[asn], otherPrefix)

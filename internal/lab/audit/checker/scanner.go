@@ -77,13 +77,15 @@ type Scanner struct {
 	lastIndex  int
 	// lastChangeSeconds holds the Unix time of the latest change, by prefix index.
 	lastChangeSeconds []uint32
+	// loggedBacklogs holds the periods of all KindBacklog records, by peer name.
+	loggedBacklogs map[string]Intervals
 }
 
 // NewScanner returns a Scanner for the log of router.
 func NewScanner(history *History, router *inventory.Node) *Scanner {
 	return &Scanner{
 		logChecker: newLogChecker(history, router, nil, nil), openBursts: map[Burst]int{}, lastKey: Burst{class: -1},
-		lastChangeSeconds: make([]uint32, len(history.classes)),
+		lastChangeSeconds: make([]uint32, len(history.classes)), loggedBacklogs: map[string]Intervals{},
 		activity: Activity{
 			Originations: map[netip.Prefix]bool{}, InvalidOrigins: map[netip.Prefix][]uint32{},
 			Backlogs: map[string]Backlogs{}, OwnRestarts: map[string]Intervals{}, ExternalUpdates: map[string]ExternalUpdates{},
@@ -193,9 +195,7 @@ func (s *Scanner) findErasedPeriod(end time.Time) {
 // FinishScan returns the Activity of a log that was read up to the time end. The Scanner must not be used afterwards.
 func (s *Scanner) FinishScan(end time.Time) Activity {
 	s.findErasedPeriod(end)
-	for _, updates := range s.activity.ExternalUpdates {
-		slices.SortFunc(updates, compareExternalUpdates)
-	}
+	s.finishExternalUpdates()
 	slices.SortFunc(s.activity.Changes, func(a, b Burst) int { return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.start, b.start)) })
 	return s.activity
 }
