@@ -1,14 +1,20 @@
 package repo
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 )
+
+// peerCacheHostsTimeout is half of a CA's shortest timeout for the request.
+const peerCacheHostsTimeout = time.Second
 
 // cacheHosts records where the federation's caches are, by evidence that a cache cannot choose. A CA opens a cache tunnel to no other host.
 // It is safe for concurrent use.
@@ -62,4 +68,23 @@ func (c *cacheHosts) listHosts(request *http.Request, maxAge time.Duration) (hos
 
 func (r *replica) serveCacheHosts(request *http.Request) ([]string, error) {
 	return r.cacheHosts.listHosts(request, r.cycle.FreshnessLimit()), nil
+}
+
+// servePeerCacheHosts serves a CA that cannot reach the replicas to which the caches report.
+func (r *replica) servePeerCacheHosts(request *http.Request) ([]string, error) {
+	ctx, cancel := context.WithTimeout(request.Context(), peerCacheHostsTimeout)
+	defer cancel()
+	peers := r.listPeers()
+	answers := make([][]string, len(peers))
+	var requests sync.WaitGroup
+	for index, peer := range peers {
+		requests.Go(func() { _ = r.transport.client.Get(ctx, peer.Address+api.PathCacheHosts, &answers[index]) })
+	}
+	requests.Wait()
+	hosts := slices.Concat(answers...)
+	if !parseSourceAddress(request).IsLoopback() {
+		hosts = slices.DeleteFunc(hosts, func(host string) bool { return net.ParseIP(host).IsLoopback() })
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts), nil
 }

@@ -1,15 +1,19 @@
 package repo
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"net/http"
+	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
@@ -27,4 +31,18 @@ func TestCacheHostsAreTheSourcesAndCertifiedHostsOfFederationCaches(t *testing.T
 		time.Sleep(2 * time.Minute)
 		require.Empty(t, hosts.listHosts(newRequest("127.0.0.1"), time.Minute))
 	})
+}
+
+func TestReplicaListsTheCacheHostsThatOtherReplicasHaveSeen(t *testing.T) {
+	c, _ := startCluster(t, firstASN)
+	cache, ca := c.newHTTPClient(identity.FederationASN, identity.RoleCache), c.newHTTPClient(firstASN, identity.RoleCA)
+	c.signalReplicas(syscall.SIGSTOP, 2)
+	defer c.signalReplicas(syscall.SIGCONT, 2)
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_ = cache.Post(ctx, c.getAddress(0)+"/v1/reports/probes", struct{}{}, nil) // Any request records its source.
+		var hosts []string
+		return ca.Get(t.Context(), c.getAddress(1)+api.PathPeerCacheHosts, &hosts) == nil && slices.Contains(hosts, "127.0.0.1")
+	}, time.Minute, 10*time.Millisecond)
 }

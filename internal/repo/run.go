@@ -78,7 +78,8 @@ func (r *replica) registerRoutes(mux *httpapi.Mux) {
 	httpapi.HandleQuery(mux, "GET "+api.PathRepoStatus, httpapi.AllowAnyNetwork(), r.serveStatus)
 	mux.Handle("POST "+pathMessages, httpapi.AllowFederation(identity.RoleRepo), errorHandler(r.transport.receiveBatch))
 	mux.Handle("POST "+pathReportStream, httpapi.AllowFederation(identity.RoleRepo), errorHandler(r.serveReportStream))
-	httpapi.HandleQuery(mux, "GET "+api.PathCacheHosts, httpapi.AllowAnyNetwork(identity.RoleCA), r.serveCacheHosts)
+	httpapi.HandleQuery(mux, "GET "+api.PathCacheHosts, httpapi.AllowAnyNetwork(identity.RoleCA, identity.RoleRepo), r.serveCacheHosts)
+	httpapi.HandleQuery(mux, "GET "+api.PathPeerCacheHosts, httpapi.AllowAnyNetwork(identity.RoleCA), r.servePeerCacheHosts)
 	for _, path := range report.Paths {
 		mux.Handle("POST "+path, httpapi.AllowAnyNetwork(), errorHandler(r.serveReport))
 	}

@@ -84,25 +84,39 @@ func (t *cacheTunnel) sendTrustUpdate(ctx context.Context, client routerClient) 
 
 // dialFederationCache tries, in a random order, the caches that the leader names and those of the configuration.
 // Only the replica to which a cache reports knows its host, so each replica's answer can add addresses.
+// If none of them works, the replicas ask each other, since the CA may not reach that one.
 func (m *member) dialFederationCache(ctx context.Context) (net.Conn, error) {
 	timeout := computeCallTimeout(m.Settings.Cycle.Duration())
-	listContext, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	hostLists := make(chan []string, len(m.Settings.Repository))
-	for _, replica := range m.Settings.Repository {
-		go func() {
-			var hosts []string
-			_ = m.replicaClient.Get(listContext, strings.TrimSuffix(replica, "/")+api.PathCacheHosts, &hosts) // Another replica may answer.
-			hostLists <- hosts
-		}()
+	hostLists := make(chan []string, 2*len(m.Settings.Repository))
+	requestHosts := func(path string) {
+		for _, replica := range m.Settings.Repository {
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, timeout)
+				defer cancel()
+				var hosts []string
+				_ = m.replicaClient.Get(ctx, strings.TrimSuffix(replica, "/")+path, &hosts) // Another replica may answer.
+				hostLists <- hosts
+			}()
+		}
 	}
+	requestHosts(api.PathCacheHosts)
+	listContext, cancelList := context.WithTimeout(ctx, timeout)
+	defer cancelList()
 	named, listErr := m.gates.client.ListFederationCaches(listContext)
 	err := errors.New("the repository names no cache of the federation")
 	if listErr != nil {
 		err = fmt.Errorf("list the federation's caches: %w", listErr)
 	}
 	isTried := map[string]bool{}
-	for range m.Settings.Repository {
+	for answerCount := range cap(hostLists) {
+		if answerCount == len(m.Settings.Repository) {
+			if len(named) == 0 {
+				break
+			}
+			requestHosts(api.PathPeerCacheHosts)
+		}
 		addresses := cachetunnel.SelectAddresses(named, <-hostLists)
 		for _, cache := range m.GetLoadedConfig().Caches {
 			addresses = append(addresses, cache.Address)
