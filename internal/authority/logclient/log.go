@@ -98,9 +98,8 @@ type Log[State any] struct {
 	// commitSlot holds a value during each commit.
 	commitSlot chan struct{}
 	outbox     outboxWriter
-	// isUrgent is the last argument of SetUrgent.
-	isUrgent           atomic.Bool
-	waitingCommitCount atomic.Int32
+	// cancelUpload is set during a write that CommitUrgently may interrupt.
+	cancelUpload atomic.Pointer[context.CancelCauseFunc]
 }
 
 // Open returns a Log whose view is the copy on disk. It does not contact the repository.
@@ -189,10 +188,12 @@ func (l *Log[State]) Commit(ctx context.Context, buildChange func(View[State]) (
 func (l *Log[State]) commitSnapshot(
 	ctx context.Context, buildChange func(*snapshot[State]) (Change[State], error),
 ) (result Result[State], err error) {
-	if err := l.acquireCommitSlot(ctx); err != nil {
-		return result, err
+	select {
+	case l.commitSlot <- struct{}{}:
+		defer func() { <-l.commitSlot }()
+	case <-ctx.Done():
+		return result, ctx.Err()
 	}
-	defer func() { <-l.commitSlot }()
 	for needsRead := !l.copy.getSnapshot().view.IsRead; ; {
 		base := l.copy.getSnapshot()
 		if needsRead {

@@ -14,38 +14,38 @@ const preemptionInterval = 2 * time.Second
 
 var errPreempted = errors.New("the upload of a large commit was interrupted for the commit of an emergency")
 
-// SetUrgent sets whether a commit that waits for a large one interrupts that. The large one then fails, and may still take effect.
-func (l *Log[State]) SetUrgent(isUrgent bool) { l.isUrgent.Store(isUrgent) }
+// CommitUrgently is Commit. While it waits for a large commit and isUrgent returns true, it interrupts that one,
+// which then fails and may still take effect.
+func (l *Log[State]) CommitUrgently(
+	ctx context.Context, isUrgent func() bool, buildChange func(View[State]) (Change[State], error),
+) (Result[State], error) {
+	waiting, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
+	go func() {
+		for clock.Sleep(waiting, preemptionInterval) {
+			if cancel := l.cancelUpload.Load(); cancel != nil && isUrgent() && waiting.Err() == nil {
+				(*cancel)(errPreempted)
+			}
+		}
+	}()
+	return l.Commit(ctx, func(view View[State]) (Change[State], error) {
+		stopWaiting()
+		return buildChange(view)
+	})
+}
 
-// sendWrite is Repository.WriteLog, subject to SetUrgent. A write with objects is never interrupted, since it may revoke a key.
+// sendWrite is Repository.WriteLog, subject to CommitUrgently. A write with objects is never interrupted, since it may revoke a key.
 func (l *Log[State]) sendWrite(ctx context.Context, write publication.LogWrite) (publication.LogResult, error) {
 	if len(write.Commit) <= publication.UploadBatchBytes || write.NeedsLease() {
 		return (*l.repository.Load()).WriteLog(ctx, write)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go func() {
-		for clock.Sleep(ctx, preemptionInterval) {
-			if l.isUrgent.Load() && l.waitingCommitCount.Load() > 0 {
-				cancel(errPreempted)
-			}
-		}
-	}()
+	l.cancelUpload.Store(&cancel)
+	defer l.cancelUpload.Store(nil)
 	result, err := (*l.repository.Load()).WriteLog(ctx, write)
 	if err != nil && errors.Is(context.Cause(ctx), errPreempted) {
 		err = errPreempted
 	}
 	return result, err
-}
-
-// acquireCommitSlot returns the error of ctx if that ends first.
-func (l *Log[State]) acquireCommitSlot(ctx context.Context) error {
-	l.waitingCommitCount.Add(1)
-	defer l.waitingCommitCount.Add(-1)
-	select {
-	case l.commitSlot <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -47,6 +47,8 @@ type decisions struct {
 type committer struct {
 	*hostLog
 	rescheduled chan struct{}
+	// hasEmergency means that an emergency is unfinished, which an order can be until its deadline.
+	hasEmergency atomic.Bool
 
 	mutex  sync.Mutex
 	latest *decisions
@@ -227,7 +229,8 @@ func (c *committer) commitChange(
 		}
 		return change, nil
 	}
-	result, err := c.Commit(ctx, buildChange)
+	isUrgent := func() bool { return c.hasEmergency.Load() && (hasObjects(objects, uploadID) || c.hasUnstoredRecord()) }
+	result, err := c.CommitUrgently(ctx, isUrgent, buildChange)
 	if errors.Is(err, publication.ErrNoLogs) {
 		if _, err = buildChange(logclient.View[memberlog.State]{}); err == nil {
 			result.Position, err = c.writeWithoutLog(ctx, change, admitted.entries)
@@ -249,6 +252,12 @@ func (c *committer) commitChange(
 		taken.record.Acknowledge(ctx)
 	}
 	return result.Position, admitted, nil
+}
+
+func (c *committer) hasUnstoredRecord() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.latest != nil && c.latest.record != nil && c.latest.record != c.stored.record
 }
 
 // selectUnstored returns a change with the record and the routers of taken, unless the repository has them.

@@ -125,7 +125,7 @@ func (m *member) reconcilePublication(routers []*managedRouter, commitDelay time
 			}
 		}
 	}
-	m.log.SetUrgent(hasEmergency)
+	m.log.hasEmergency.Store(hasEmergency)
 	defer m.Publisher.SetEmergency(hasEmergency) // After SetDesired, so that the first publication has the revocation.
 	if previous := m.Publisher.GetDesired(); previous != nil &&
 		maps.EqualFunc(previous.Certificates, desired.Certificates, bytes.Equal) &&
