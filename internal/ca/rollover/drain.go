@@ -270,10 +270,22 @@ func (m *Machine) computeFixedWaitEnd(r *Rollover) time.Time {
 		}
 		tunnelWaitEnd = clock.SelectLater(tunnelWaitEnd, key.drain.tunnelWaitEndsAt)
 	}
-	if m.hasMissedSwitch(r) && m.findKeyInState(api.KeyActive) == nil && start.Before(cycle.ComputeSigningStop(r.OrderDeadline)) {
+	if m.hasMissedSwitch(r) && m.findKeyInState(api.KeyActive) == nil && !m.mayHaveSwitchedBetweenKeys(r) &&
+		start.Before(cycle.ComputeSigningStop(r.OrderDeadline)) {
 		return start.Add(cycle.EmergencyStallTimeout())
 	}
 	return clock.SelectLater(start.Add(cycle.FreshnessLimit()), tunnelWaitEnd)
+}
+
+// mayHaveSwitchedBetweenKeys reports whether the router has used or been offered more than one of the keys that r still drains.
+func (m *Machine) mayHaveSwitchedBetweenKeys(r *Rollover) bool {
+	offeredCount := 0
+	for _, key := range m.listRetiringKeys(r) {
+		if key.isRetired() && !cmp.Or(key.ActivatedAt, key.SwitchStartedAt).IsZero() {
+			offeredCount++
+		}
+	}
+	return offeredCount > 1
 }
 
 // computeDrainDeadline returns when a scheduled drain gate opens if its evidence stays the same, and

@@ -33,6 +33,9 @@ type simulatedCA struct {
 	// createdSKIs holds the keys that this process generated. hasSeenRouterKey means that the router has shown it a key.
 	createdSKIs      []model.SKI
 	hasSeenRouterKey bool
+	// hasSeenEmptiedOwner means that the last response from the router, sent at ownerRespondedAt, showed no key.
+	hasSeenEmptiedOwner bool
+	ownerRespondedAt    time.Time
 	// base is the publication point as last read or written, or nil if it must be read back.
 	base               *simulatedView
 	readBackAt         time.Time
@@ -272,8 +275,9 @@ func (s *simulation) callRouter(process *simulatedCA) {
 			status.History = append(slices.Clone(status.History), ski)
 		}
 		s.updateSigningKey()
-		response := *status
+		response, respondedAt := *status, s.now
 		return func(machine *Machine) {
+			process.hasSeenEmptiedOwner, process.ownerRespondedAt = response.DeliveredSKI.IsZero(), respondedAt
 			process.hasSeenRouterKey = process.hasSeenRouterKey || !response.DeliveredSKI.IsZero()
 			machine.ObserveRouter(response, s.now)
 		}

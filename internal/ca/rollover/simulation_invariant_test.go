@@ -52,7 +52,7 @@ func (s *simulation) checkProcess(process *simulatedCA) {
 	if process == s.holder && machine.recovered {
 		s.checkAges(&machine.State, !s.routerFaults)
 	}
-	s.checkSwitch(machine)
+	s.checkSwitch(process)
 }
 
 // checkAges checks that no activation time is later than a binding one. A time that the repository
@@ -86,7 +86,8 @@ func (s *simulation) checkPublication(key *Key) {
 
 // checkSwitch checks the stage gate: every view holds a key before its delivery, unless that rollover's stage has timed out.
 // While the owner holds a published key, a scheduled or ordered rollover has no timeout but that of isOrderSwitchDue.
-func (s *simulation) checkSwitch(machine *Machine) {
+func (s *simulation) checkSwitch(process *simulatedCA) {
+	machine := process.machine
 	r := machine.findRolloverInPhase(api.PhaseSwitch)
 	if r == nil || s.switchedSKIs[r.NewSKI] {
 		return
@@ -97,6 +98,10 @@ func (s *simulation) checkSwitch(machine *Machine) {
 		return s.repository.hasKey(ski) && (!isRecorded || key.Cause != ledger.CauseFederation)
 	}
 	holdsPublishedKey := isUsable(s.ownerStatus.DeliveredSKI) || isUsable(s.ownerStatus.SigningSKI)
+	// No process can know of a restore that follows the owner's last response to it.
+	if process.hasSeenEmptiedOwner && !s.ownerRestoredAt.Before(process.ownerRespondedAt) {
+		holdsPublishedKey = false
+	}
 	if s.isOrderSwitchDue(machine, r.NewSKI) {
 		return
 	}
@@ -131,6 +136,18 @@ func (s *simulation) hasStageTimedOut(machine *Machine, r *Rollover) bool {
 	}
 	publishedAt := clock.SelectEarliestSet(s.publicationTimes[r.NewSKI], s.stagePublicationTimes[r.StageDeadline.UnixNano()])
 	return s.now.Sub(publishedAt) >= testCycle/10
+}
+
+// isRestoredOwnerSwitchDue reports whether event ends the stage of a recovery, after a tenth of a cycle, while a restore has left
+// the owner with a key that an emergency is about to revoke.
+func (s *simulation) isRestoredOwnerSwitchDue(event api.KeyEvent) bool {
+	isCompromised := false
+	for _, emergency := range s.emergencies {
+		isCompromised = isCompromised ||
+			emergency.requestedAt.Before(s.ownerRestoredAt) && slices.Contains(emergency.compromisedSKIs, s.ownerStatus.DeliveredSKI)
+	}
+	return isCompromised && event.Rollover.Actor == ActorRecovery && event.Rollover.NewSKI == event.SKI &&
+		s.now.Sub(s.publicationTimes[event.SKI]) >= testCycle/10
 }
 
 // knowsHistory reports whether the process can know that no other process has delivered the key ski.
@@ -170,7 +187,7 @@ func (s *simulation) checkEvent(process *simulatedCA, event api.KeyEvent) {
 	}
 	switch {
 	case event.Type == api.EventGateOverridden:
-		s.checkInvariant(s.isOrderSwitchDue(process.machine, event.SKI), "a gate was overridden")
+		s.checkInvariant(s.isOrderSwitchDue(process.machine, event.SKI) || s.isRestoredOwnerSwitchDue(event), "a gate was overridden")
 	case event.Type == api.EventRevocationRequested && process.machine.FindKey(event.SKI).RevokedBy.IsOrdered && process == s.holder:
 		s.checkOrderedRevocation(process.machine.FindKey(event.SKI))
 	case event.Type == api.EventRolloverStarted && event.Emergency:

@@ -42,6 +42,11 @@ func TestOrderKeepsTheRoutesOfAScheduledRollover(t *testing.T) {
 	require.GreaterOrEqual(t, min(foreignEarlyCount.Load(), earlyCount.Load()-foreignEarlyCount.Load(), overdueCount.Load()), int64(count)/20)
 }
 
+// The router takes the key of a rollover that the order has pre-empted, and its CA gets no response until after the drain.
+func TestOrderWaitsForResignsOfAnUnconfirmedSwitch(t *testing.T) {
+	require.Empty(t, runOrderSchedule(6075).violation)
+}
+
 // Keys of simulatedLedger.counts.
 const (
 	countEarlyRevocations   = "ordered revocations after a drain"

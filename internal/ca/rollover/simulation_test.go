@@ -121,6 +121,13 @@ func TestSimulationWithLatePublication(t *testing.T) {
 	require.Empty(t, s.violation)
 }
 
+// The owner is restored from a backup: in seed 8158 just before the stage of its emptied disk ends, and in seed 11754 to a stolen key.
+func TestSimulationWithRestoredOwner(t *testing.T) {
+	for _, seed := range []uint64{8158, 11754} {
+		require.Empty(t, runSchedule(seed).violation, "seed %d", seed)
+	}
+}
+
 type scheduledAction struct {
 	time time.Time
 	run  func()
@@ -139,6 +146,7 @@ type simulation struct {
 	// enough to be skipped, and a router that returns with an old key.
 	routerFaults     bool
 	hasOwnerLostDisk bool
+	ownerRestoredAt  time.Time
 
 	repository            *simulatedView
 	aggregator            *report.Aggregator
@@ -329,7 +337,7 @@ func (s *simulation) injectFault() {
 		s.hasOwnerLostDisk = true
 		s.updateSigningKey()
 	case choice == 10 && s.routerFaults:
-		s.ownerStatus = s.ownerBackup
+		s.ownerStatus, s.ownerRestoredAt = s.ownerBackup, s.now
 		s.hasOwnerLostDisk = true
 		s.updateSigningKey()
 	case choice == 11 && s.routerFaults:
