@@ -158,7 +158,8 @@ func (m *Machine) revokeDrainedKeys(now time.Time) {
 func (m *Machine) combineDrainResult(r *Rollover, key *Key, result string) string {
 	wasInterrupted := func(other *Key) bool {
 		mayHaveSigned := !other.ActivatedAt.IsZero() || !other.RevocationRequestedAt.Before(r.PhaseStartedAt)
-		return other.RevokedBy.Emergency && other.drain.drainedAt.IsZero() && mayHaveSigned
+		wasDrained := !other.drain.drainedAt.IsZero() && !other.drain.dependentAt.After(other.drain.drainedAt)
+		return other.RevokedBy.Emergency && !wasDrained && mayHaveSigned
 	}
 	switch keys := m.listRetiringKeys(r); {
 	case result != api.DrainComplete:

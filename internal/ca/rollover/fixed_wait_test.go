@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -86,4 +88,19 @@ func TestRefreshedRoutesOfAStalledPeerDoNotRestartTheFixedWaitOfARemovedRouter(t
 	}
 	h.runFor(testCycle/2, testCycle/10)
 	h.checkPublished(ski, false)
+}
+
+func TestRevocationAfterRoutesHaveReturnedInterruptsADrainWithTheFallback(t *testing.T) {
+	h := newHarness(t)
+	key := h.FindKey(h.router.SigningSKI)
+	h.nonReportingCount, h.Policy.Decommissioned = 1, true
+	h.unreachable, h.router.SigningSKI = true, model.SKI{}
+	h.runSteps()
+	h.heldSKI = key.SKI
+	h.runSteps()
+	r := h.findDrainingRollover(key)
+	for _, retiring := range h.listRetiringKeys(r) {
+		h.RevokeKey(retiring, Cause{Emergency: retiring == key}, h.now)
+	}
+	require.Equal(t, api.DrainInterrupted, h.combineDrainResult(r, nil, api.DrainComplete))
 }
