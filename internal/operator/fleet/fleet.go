@@ -34,8 +34,8 @@ type Fleet struct {
 	Notify func(string)
 	// GetCredentials returns the credentials that read the ledger.
 	GetCredentials func() (*identity.Credentials, error)
-	// RecordRevocation, if set, is called when a revocation request first has a connection to a replica, before it is sent,
-	// and with isRefusal if the replicas then refuse it.
+	// RecordRevocation, if set, is called when a revocation request first has a connection to the replicas or to the trust anchor,
+	// before it is sent, and with isRefusal if that receiver then refuses it.
 	RecordRevocation func(ski model.SKI, isRefusal bool) error
 	// GetMemberCredentials is set if the fleet has an operator's credentials for every member.
 	GetMemberCredentials func(asn uint32) (*identity.Credentials, error)

@@ -28,7 +28,7 @@ const (
 
 var errReplicasNotAsked = errors.New("no replica was asked")
 
-// refusalStatuses are those with which a replica answers a revocation that it does not store.
+// refusalStatuses are those with which a replica or the trust anchor answers a revocation that it does not store.
 var refusalStatuses = []int{http.StatusBadRequest, http.StatusForbidden, http.StatusNotFound, http.StatusNotImplemented}
 
 // KeyRevocation is the result of RevokeKey.
@@ -104,8 +104,35 @@ func (f *Fleet) revokeAtCA(
 		return key, err
 	}
 	owners <- authority.GetIdentity().ASN
-	err = authority.Post(ctx, api.PathKeyRevoke, request, &key)
+	send := func(ctx context.Context) error { return authority.Post(ctx, api.PathKeyRevoke, request, &key) }
+	if isAsFederation { // The trust anchor's revocation can precede the event of the key's CA too.
+		err = f.sendRecordedRevocation(ctx, request.SKI, send)
+	} else {
+		err = send(ctx)
+	}
 	return key, err
+}
+
+// sendRecordedRevocation calls send, and f.RecordRevocation if that is set.
+func (f *Fleet) sendRecordedRevocation(ctx context.Context, ski model.SKI, send func(context.Context) error) error {
+	if f.RecordRevocation == nil {
+		return send(ctx)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	recordOnce := sync.OnceValue(func() error { return f.RecordRevocation(ski, false) })
+	err := send(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		if err := recordOnce(); err != nil {
+			cancel(err)
+		}
+	}}))
+	if errors.Is(err, context.Canceled) {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	if slices.Contains(refusalStatuses, httpapi.GetStatus(err)) {
+		err = errors.Join(err, f.RecordRevocation(ski, true))
+	}
+	return err
 }
 
 func (f *Fleet) revokeAtReplicas(
@@ -123,30 +150,16 @@ func (f *Fleet) revokeAtReplicas(
 	if len(replicas) == 0 {
 		return receipt, errReplicasNotAsked
 	}
-	if f.RecordRevocation != nil {
-		var cancel context.CancelCauseFunc
-		ctx, cancel = context.WithCancelCause(ctx)
-		defer cancel(nil)
-		recordOnce := sync.OnceValue(func() error { return f.RecordRevocation(request.SKI, false) })
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
-			if err := recordOnce(); err != nil {
-				cancel(err)
-			}
-		}})
-	}
 	client := publication.NewClient(credentials, replicas, repositoryCycle)
 	defer client.Close()
 	sent := revocation.Request{SKI: request.SKI, Reason: request.Reason, SuspectedAt: request.SuspectedAt}
 	if age := time.Since(startedAt); age >= minRequestAge {
 		sent.AgeSeconds = age.Seconds()
 	}
-	receipt, err = client.RevokeKey(ctx, sent)
-	if errors.Is(err, context.Canceled) {
-		err = cmp.Or(context.Cause(ctx), err)
-	}
-	if f.RecordRevocation != nil && slices.Contains(refusalStatuses, httpapi.GetStatus(err)) {
-		err = errors.Join(err, f.RecordRevocation(request.SKI, true))
-	}
+	err = f.sendRecordedRevocation(ctx, request.SKI, func(ctx context.Context) (err error) {
+		receipt, err = client.RevokeKey(ctx, sent)
+		return err
+	})
 	return receipt, err
 }
 
