@@ -22,7 +22,7 @@ func (l *Log[State]) CommitUrgently(
 	waiting, stopWaiting := context.WithCancel(ctx)
 	defer stopWaiting()
 	go func() {
-		for clock.Sleep(waiting, preemptionInterval) {
+		for clock.Sleep(waiting, preemptionInterval/2) { // A second large commit may be waiting ahead of this one.
 			if cancel := l.cancelUpload.Load(); cancel != nil && isUrgent() && waiting.Err() == nil {
 				(*cancel)(errPreempted)
 			}

@@ -67,7 +67,7 @@ func TestLargeCommitFinishesAfterAnUrgentOneWhileOthersWait(t *testing.T) {
 		time.Sleep(time.Second)
 		startedAt := time.Now()
 		commitRevocation(t, log, true)
-		require.Less(t, time.Since(startedAt), 3*preemptionInterval)
+		require.Less(t, time.Since(startedAt), preemptionInterval+time.Second)
 		drains.Wait()
 		require.NoError(t, ctx.Err())
 		require.Equal(t, 1<<20, len(log.GetView().State["large"]))
