@@ -4,6 +4,6 @@ A model tester found it. While an order waited at its stage gate, a reload of 20
 
 **Cause.** During any unfinished emergency, every waiting commit [interrupted a large one](slow-uplink-roa-reload-blocks-ca.md): also one without content, and the CA's second drain of the same outbox.
 
-**Fix.** The waiting commit decides. It interrupts only if it has objects or a changed record to store during an emergency, so each step of that interrupts once.
+**Fix.** The waiting commit decides. It interrupts only if it has objects or a changed record to store during an emergency, so the interruptions end with that step.
 
 **Tests.** The script, and `TestLargeCommitFinishesAfterAnUrgentOneWhileOthersWait`.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/authority"
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 )
@@ -156,6 +157,15 @@ func TestRevocationStartsAtTheFirstCommandOfAnyHost(t *testing.T) {
 			require.Empty(t, f.commitRequests(queued...))
 		})
 	}
+}
+
+// The first command runs in a directory that lacks the member, and stays queued. It is repeated at another host.
+func TestKnownIssueCommandInADirectoryWithoutTheMemberDoesNotDateItsRevocation(t *testing.T) {
+	f := newRequestFixture(t)
+	queued := f.createRevocation(State{})
+	f.commitRequests(f.createRevocation(f.state))
+	f.commitRequests(queued)
+	testutil.ExpectKnownIssue(t, f.ledger.GetMember(requestASN).Revocations[0].SuspectedAt.Equal(queued.RequestedAt))
 }
 
 func TestRevocationDoesNotStartAtACommandBeforeTheEnrolment(t *testing.T) {

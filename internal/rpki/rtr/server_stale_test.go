@@ -109,3 +109,19 @@ func TestKnownIssueNewClientTakesTheStaleWithdrawalOfARouterAtItsAddress(t *test
 	require.NoError(t, client.flushOutput(&client.encoder))
 	testutil.ExpectKnownIssue(t, testutil.Must(client.readPDU()).getType() == typeErrorReport)
 }
+
+// Both routers have one address. The first reconnects twice before the second reconnects once.
+func TestKnownIssueRouterTakesTheStaleWithdrawalOfAnotherAtItsAddress(t *testing.T) {
+	server, address := startStaleServer(t, 2)
+	isWithdrawn := false
+	for range 3 {
+		router := dialServer(t, address, 1, nil)
+		router.addPDU(typeResetQuery, 0)
+		require.NoError(t, router.flushOutput(&router.encoder))
+		if isWithdrawn = testutil.Must(router.readPDU()).getType() == typeCacheResponse; isWithdrawn {
+			router.expectPDUs(typeRouterKey, typeEndOfData)
+		}
+		disconnectRouters(t, server, router)
+	}
+	testutil.ExpectKnownIssue(t, isWithdrawn)
+}
