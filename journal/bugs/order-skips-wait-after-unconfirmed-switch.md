@@ -11,6 +11,11 @@ The order revoked the old key 0.6 cycle after the reporting routers had drained,
 
 **Cost.** Such an order revokes up to 1.9 cycles later, and at its deadline at the latest.
 
+## A drain that precedes a late delivery
+
+Seed 9673 revoked such a key while the router signed with it: the delivery arrived after the reporting routers had confirmed its drain.
+The CA now discards a key's evidence when it learns of the switch. `TestOrderDrainsAKeyAgainAfterItsLateDelivery` shows it.
+
 ## Two seeds in which the model was wrong
 
 `TestSimulationWithRestoredOwner` keeps both. In each, the router is restored from a backup.

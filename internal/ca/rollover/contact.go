@@ -119,6 +119,9 @@ func (k *Key) hasInterruptedSwitch() bool {
 func (m *Machine) recordInterruptedSwitch(key *Key, activatedAt, switchedAt, now time.Time) {
 	m.recordActivation(key, activatedAt, switchedAt)
 	key.endUse(key.RevokedAt)
+	if key.isRetired() {
+		key.drain = drainGate{isPaused: key.drain.isPaused} // Its evidence may precede the switch.
+	}
 	m.recordKeyEvent(api.EventKeyRecovered, key, now)
 }
 

@@ -47,6 +47,11 @@ func TestOrderWaitsForResignsOfAnUnconfirmedSwitch(t *testing.T) {
 	require.Empty(t, runOrderSchedule(6075).violation)
 }
 
+// The delivery of a pre-empted rollover reaches the router after the reporting routers have confirmed that key's drain.
+func TestOrderDrainsAKeyAgainAfterItsLateDelivery(t *testing.T) {
+	require.Empty(t, runOrderSchedule(9673).violation)
+}
+
 // Keys of simulatedLedger.counts.
 const (
 	countEarlyRevocations   = "ordered revocations after a drain"
