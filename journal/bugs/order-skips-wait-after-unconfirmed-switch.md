@@ -16,6 +16,8 @@ The order revoked the old key 0.6 cycle after the reporting routers had drained,
 Seed 9673 revoked such a key while the router signed with it: the delivery arrived after the reporting routers had confirmed its drain.
 The CA now discards a key's evidence when it learns of the switch. `TestOrderDrainsAKeyAgainAfterItsLateDelivery` shows it.
 
+**What remains.** In seed 8340 the CA revokes the key before it learns of the switch. No fix was tried; the drain would have to wait until the router refuses that key.
+
 ## Two seeds in which the model was wrong
 
 `TestSimulationWithRestoredOwner` keeps both. In each, the router is restored from a backup.

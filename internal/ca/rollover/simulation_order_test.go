@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -50,6 +51,11 @@ func TestOrderWaitsForResignsOfAnUnconfirmedSwitch(t *testing.T) {
 // The delivery of a pre-empted rollover reaches the router after the reporting routers have confirmed that key's drain.
 func TestOrderDrainsAKeyAgainAfterItsLateDelivery(t *testing.T) {
 	require.Empty(t, runOrderSchedule(9673).violation)
+}
+
+// The router starts to sign with the key of a pre-empted rollover after its last report of that key's drain, unknown to its CA.
+func TestKnownIssueOrderRevokesAKeyThatTheRouterHasJustStartedToUse(t *testing.T) {
+	testutil.ExpectKnownIssue(t, runOrderSchedule(8340).violation == "")
 }
 
 // Keys of simulatedLedger.counts.
