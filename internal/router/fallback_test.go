@@ -58,6 +58,27 @@ func TestFallbackForForgedKeyStartsUnderAStaleViewAndEndsWithInvalidRoutes(t *te
 	signed.waitForRoutes(0, nil)
 }
 
+func TestFallbackThatEndsDuringItsTableTransferDoesNotWaitForTheRestartTime(t *testing.T) {
+	const restartTime = 10 * time.Second
+	h := newHarness(t, restartTime/2)
+	h.config.RestartTime = config.Duration(restartTime)
+	upstream, _, _ := h.startFabric()
+	upstream.announceRoutes(0, 5, newTestKey(t, originASN), h.upstreamKey)
+	upstream.waitForSession(2)
+	restartedAt := time.Now()
+	waitForValue(t, "fallback count", 0, func() int {
+		h.publishKeys(h.originKey, h.upstreamKey, h.key)
+		return len(getJSON[api.ViewStatus](h, api.PathView).Fallbacks)
+	})
+	upstream.sendEndOfRIB()
+	waitForValue(t, "session count", 3, func() int {
+		h.publishKeys(h.originKey, h.upstreamKey, h.key)
+		return readField(upstream, &upstream.sessionCount)
+	})
+	assert.Less(t, time.Since(restartedAt), restartTime*9/10)
+	assert.NotZero(t, readField(upstream, &upstream.session).Remote.BGPsecReceive)
+}
+
 func TestOutdatedPredecessorStaysUntilASlowCacheBringsTheKey(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	h.config.Policies = []policy.Config{{Name: "in", Rules: []policy.RuleConfig{{AddCommunities: []string{"1:1"}}}}}

@@ -102,9 +102,13 @@ func (l *link) needsRenegotiation() bool {
 	return (peerOffersBGPsec || mayPeerAwaitOffer) && (session.Local.BGPsecSend != send || session.Local.BGPsecReceive != receive)
 }
 
+func (l *link) hasExchangedTables(tx *rib.ReadTx) bool {
+	return l.sender.GetStatus(tx).HasSentEndOfRIB && !l.peer.receiver.AwaitsEndOfRIB()
+}
+
 func (p *peer) isSynchronized(tx *rib.ReadTx) bool {
 	current := p.getLink()
-	return current != nil && current.sender.GetStatus(tx).HasSentEndOfRIB && !p.receiver.AwaitsEndOfRIB() && !current.needsRenegotiation()
+	return current != nil && current.hasExchangedTables(tx) && !current.needsRenegotiation()
 }
 
 // selectLinksToRenegotiate returns at most one link, unless isUrgent. That means that BGPsec must end before the view's keys do,
@@ -142,7 +146,11 @@ func (r *router) renegotiateSessions(ctx context.Context) {
 	r.restartSessions(ctx, links)
 	selected := links[0]
 	r.waitUntil(ctx, timeout, func() (isDone bool) {
-		r.table.Read(func(tx *rib.ReadTx) { isDone = selected.peer.getLink() != selected && selected.peer.isSynchronized(tx) })
+		// The offer may have changed again meanwhile. The next call restarts that session.
+		r.table.Read(func(tx *rib.ReadTx) {
+			current := selected.peer.getLink()
+			isDone = current != nil && current != selected && current.hasExchangedTables(tx)
+		})
 		return isDone || isUrgent || offeredBGPsec && !r.signing.getState().offersBGPsec
 	})
 }
