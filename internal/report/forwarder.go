@@ -121,8 +121,17 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 	entry.summary, entry.listed, entry.summarizedAt = previous.summary, previous.listed, previous.summarizedAt
 	entry.assignmentDigest = previous.assignmentDigest
 	if previous.report.Position != report.Position && f.viewTimer == nil {
-		f.viewTimer = time.AfterFunc(f.viewLimiter.Reserve().Delay(), func() { notify.Send(f.changed) })
+		f.startViewTimer()
 	}
+}
+
+// startViewTimer takes its token only when it fires, so a view that another batch carries first delays no later view.
+func (f *Forwarder) startViewTimer() {
+	delaySeconds := max(0, 1-f.viewLimiter.Tokens()) / float64(f.viewLimiter.Limit())
+	f.viewTimer = time.AfterFunc(time.Duration(delaySeconds*float64(time.Second)), func() {
+		f.viewLimiter.Reserve()
+		notify.Send(f.changed)
+	})
 }
 
 // MarkDisconnected tells the leader that report was the last one of a router whose process seems to have ended.

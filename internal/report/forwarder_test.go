@@ -61,3 +61,34 @@ func TestChangingViewsCauseTwoBatchesASecondAndDelayNoOtherChange(t *testing.T) 
 		}
 	})
 }
+
+func TestViewsThatOtherBatchesCarriedDelayNoLaterView(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startServer(testRouterList)
+		forwarder := startForwarder(t, connectClient(server, 64501, identity.RoleCache), nil)
+		sequence := uint64(0)
+		submitView := func() api.RouterReport {
+			sequence++
+			report := api.RouterReport{ASN: 64501, Router: "r1", Sequence: sequence, Position: model.Position{Epoch: 1, Serial: sequence}}
+			forwarder.Submit(report)
+			return report
+		}
+		for range 200 { // For 40 s, five views a second, and five changes of another kind.
+			report := submitView()
+			time.Sleep(100 * time.Millisecond)
+			report.Fresh, report.Sequence = true, sequence
+			forwarder.Submit(report)
+			report.Fresh = false
+			forwarder.Submit(report)
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(5 * time.Second)
+		startedAt := time.Now()
+		for submitView(); getForwardedSequence(server) != sequence; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if delay := time.Since(startedAt); delay > time.Second {
+			t.Errorf("the view reached the leader after %v; expected at most 1s", delay)
+		}
+	})
+}
