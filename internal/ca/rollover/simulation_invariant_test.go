@@ -131,7 +131,7 @@ func (s *simulation) hasStageTimedOut(machine *Machine, r *Rollover) bool {
 	switch {
 	case r.Emergency && !machine.FindKey(r.NewSKI).IsAcknowledged():
 		return s.now.Sub(cmp.Or(r.firstStartedAt, r.StartedAt)) >= testCycle/10
-	case !r.isExpedited() && !slices.ContainsFunc(machine.Rollovers, hasMissedSwitch):
+	case !r.Emergency && r.StageDeadline.IsZero(), !r.isExpedited() && !slices.ContainsFunc(machine.Rollovers, hasMissedSwitch):
 		return s.now.Sub(s.publicationTimes[r.NewSKI]) >= 2*testCycle
 	}
 	publishedAt := clock.SelectEarliestSet(s.publicationTimes[r.NewSKI], s.stagePublicationTimes[r.StageDeadline.UnixNano()])

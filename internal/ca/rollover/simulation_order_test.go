@@ -154,7 +154,8 @@ func (s *simulation) isOrderSwitchDue(machine *Machine, newSKI model.SKI) bool {
 		machine.FindKey(newSKI).IsAcknowledged() && s.now.Sub(s.publicationTimes[newSKI]) < testCycle/10 {
 		return false
 	}
-	return s.isOlderThanOrder(machine.findDeliveredKey()) ||
+	key := machine.findDeliveredKey()
+	return s.isOlderThanOrder(key) && (key.isUnrevoked() || machine.HasEmergency()) ||
 		findFirst(machine.Rollovers, func(r *Rollover) bool { return r.isOrdered() && r.NewSKI == newSKI }) != nil
 }
 
