@@ -183,3 +183,4 @@ The numbers 157, 218, 219 and 234 to 239 have no entry, and no report with one o
 | [manual-contradictions](manual-contradictions.md) | The manual's 19 contradictions and their resolutions | Twelve ended with a weaker statement; one false and three incomplete ones corrected |
 | [suspicions](suspicions.md) | Suspected bugs, and what was tried for each | Most of those tried were real, and three are open; several not tried |
 | [cost-of-bug-fixes](cost-of-bug-fixes.md) | The fixes against v0.4.0 in `bench failures`, `storm` and `ingest` | Unsigned ingest 7% slower; one seed slower, unexplained |
+| [speed-changes-on-an-idle-machine](speed-changes-on-an-idle-machine.md) | The speed changes against v0.4.0 and against their parents | An order at a quarter of the size 20% faster; 16% more RSS in the storm; several changes within the noise |
