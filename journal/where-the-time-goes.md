@@ -278,3 +278,45 @@ Not run at full size, for lack of time and budget: standing failures with the de
 
 Orders have [new gates](order-gates.md) since the third table, and no profile of that run exists. A lab on one machine has a tenth of the keys, so it shows a hundredth of the work that grows with their square.
 **Which functions of the routers, caches, CAs and leader take the time of an order and of a minor key's emergency at full size?** The later runs ask which targets the changed system meets, with a passing audit.
+
+## The fourth table
+
+The profiles' answers are in [report-index](report-index.md) and the entries on views, caches and re-signs. Each row is one order without faults, on its own set of virtual machines.
+
+| Commit | Hosts | Keys at the last router | Last switch | Last re-sign | Last revocation | Minor key | Worst key |
+|---|---|---|---|---|---|---|---|
+| cfd269f8, before the changes | With AVX-512 | 27 | 38 | 59 | 130 | 0.88, 0.93 | 1.84 |
+| 5a53ab5c | Without it; one lost 48% of its time | 19 | 23 | 113 | 133 | 1.03, 1.12, 1.31 | 2.40, 2.71, 3.25 |
+| 98efc664 | Without it; 3% stolen on average | 15 | 17 | 45 | **64** | 0.80, 0.82, 1.00 | 1.97, 1.97, 2.37 |
+
+The hosts differ too much to credit any one change, and **single emergencies show no gain**. The last row's audit passed without a warning, in 50 s. Its phases:
+
+| Job and phase | Routers | 50% | 90% | Last | Shares | What the hosts do, or wait for | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| **Worst key.** Revoked after **1.97** | | | | | 27 / 4 / 0 / 2 / 66 | | |
+| Re-sign | 2,881 | 0.66 | 0.81 | 1.25 | 48 / 6 / 0 / 3 / 43 | The previous hop | Waiting for others: 34% idle |
+| First probe round ends; drain gate | 1 | | | 1.43; 1.83 | 16 / 3 / 0 / 2 / 79 | The second round | The busiest federation host lost 20%. |
+| Purge | 3,600 | 1.92 | 1.97 | 2.23 | | New views | A slower machine: 26% stolen |
+| **Minor key.** Revoked after **0.82** | | | | | 24 / 6 / 0 / 3 / 66 | | |
+| Re-sign | 2,881 | 0.20 | 0.29 | 0.41 | 36 / 6 / 0 / 3 / 55 | The previous hop | Waiting for others: 69% idle |
+| First probe round ends; drain gate | 1 | | | 0.54; 0.73 | 14 / 6 / 0 / 3 / 77 | The leader and the federation's caches | |
+| Purge | 3,600 | 0.78 | 0.81 | 1.11 | | New views | A slower machine: 29% stolen |
+| **Federation-wide.** Last key revoked after **64.2** | | | | | 57 / 8 / 0 / 3 / 33 | Routers 11,900 CPU s (26,500 in the third table), caches 6,000 (8,000) | |
+| Publish | 3,600 | 2.3 | 3.9 | 4.8 | 68 / 9 / 0 / 2 / 20 | The caches' reads | A slower machine: 30% stolen |
+| Keys at the routers | 3,600 | 6.9 | 9.6 | 14.9 | 66 / 8 / 0 / 2 / 24 | Validation | A busy machine: 3% idle |
+| Stage gate; switch | 3,600 | 16.3 | 16.4 | 16.7 | 43 / 6 / 1 / 2 / 48 | That machine | |
+| Re-sign | 3,170 | 35.0 | 42.2 | 44.8 | 59 / 8 / 0 / 3 / 30 | 250 million verifications, hop by hop | Waiting for others: 30% idle |
+| Drain gate; revoke | 3,600 | 48.5 | 60.0 | 64.2 | 66 / 9 / 0 / 3 / 22 | Probe rounds, while the first revocations change every view | |
+| Purge | 3,600 | 65.0 | 65.1 | 65.2 | 44 / 8 / 1 / 4 / 43 | | |
+
+**The obstacles.** Routers and caches spend 17,900 CPU s on an order, which is 36 s of all 496 cores, so these hosts cannot reach 30 s without less work for each key at each cache and router.
+A single emergency's re-signs end after 0.4 or 1.3 s, and two rounds of answers follow. They cost the leader 3.3 CPU s for about 15,000 requests; only followers that merge reports would bring that to 0.3.
+
+| Job under faults | Commit | Result | Audit |
+|---|---|---|---|
+| Order under standing failures | 5a53ab5c | The median answering member 253 s, the last 276 s. Hung routers held the stage for 110 s, and the failures ended after 220 s. | **Failed**: 2,352 best routes changed without a recorded cause at the end of a retention. d1cc390e fixed that router bug. |
+| The same | 98efc664 | The median answering member 239 s, the last 267 s. Four fifths of all members took over 232 s. | Passed without a warning, in 65 s |
+| Order with a site cut off and two hosts without power, from 21 to 253 s | 5a53ab5c | Unaided: median 550 s, last 607 s, against 545 s before. 54 billion route changes saturated the hosts. | **Failed**: 283 violations, of which one was [traced to the audit](bugs/audit-drops-confirmation-before-backlog.md). It skipped 90 tables. Not repeated. |
+| Standing failures with BFD, on hosts that lost 28% of their time | 3be54e02 | Median and p99: 78 scheduled rollovers 23 and 127 s, 22 emergencies 17 and 97 s. None of 1,368 ends of BFD sessions lacked a fault. | Passed |
+
+Not run at full size, for lack of budget: aged tables, orders in a row, a restart of all nodes during an order, and standing failures without BFD.
