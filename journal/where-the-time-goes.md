@@ -319,4 +319,7 @@ A single emergency's re-signs end after 0.4 or 1.3 s, and two rounds of answers 
 | Order with a site cut off and two hosts without power, from 21 to 253 s | 5a53ab5c | Unaided: median 550 s, last 607 s, against 545 s before. 54 billion route changes saturated the hosts. | **Failed**: 283 violations, of which one was [traced to the audit](bugs/audit-drops-confirmation-before-backlog.md). It skipped 90 tables. Not repeated. |
 | Standing failures with BFD, on hosts that lost 28% of their time | 3be54e02 | Median and p99: 78 scheduled rollovers 23 and 127 s, 22 emergencies 17 and 97 s. None of 1,368 ends of BFD sessions lacked a fault. | Passed |
 
-Not run at full size, for lack of budget: aged tables, orders in a row, a restart of all nodes during an order, and standing failures without BFD.
+**Two more orders in a row** on the lab of 98efc664 both ended, and the second took **111 s**: 70% of the members finished after 99 s. The budget ended during their audit,
+so they have no verdict and no table, and the cause is unknown.
+
+Not run at full size, for lack of budget: aged tables, a restart of all nodes during an order, and standing failures without BFD.
